@@ -38,7 +38,7 @@ var (
 var Schema = upgradeSQL + receiveSQL + queueSQL + schemaSQL
 
 const (
-	schemaVersion = 5
+	schemaVersion = 6
 	pollEvery     = 25 * time.Millisecond
 	retryEvery    = 250 * time.Millisecond
 	maxBatch      = 4096
@@ -69,7 +69,8 @@ type Account struct {
 	failedAt map[string]time.Time
 }
 
-// Open returns an account. It refuses one that another schema of the database has too. If the tables need an upgrade, and a backup or
+// Open returns an account. It refuses one that another schema of the database has too, or whose tables have payments or credits of
+// blocks that a refounding gave up. If the tables need an upgrade, and a backup or
 // another long transaction keeps it waiting for 10 s, the error names that process. The pool stays the caller's, to use and to close.
 func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, address ledger.Key) (*Account, error) {
 	const (
@@ -99,6 +100,9 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, address led
 			_, err = tx.Exec(ctx, Schema)
 			limit.Reset(transactionTimeout)
 		}
+		if err == nil {
+			err = a.queryIn(ctx, tx, "SELECT quillway_check_last_blocks($1, $2, $3)", []any{a.earlierKey(), c.Genesis().Settings.Additions().Earlier.Height})
+		}
 		if err != nil {
 			return err
 		}
@@ -112,6 +116,12 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, address led
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	return a, nil
+}
+
+// earlierKey names the account on the network from which this one was refounded, or else none.
+func (a *Account) earlierKey() []byte {
+	chainID := a.client.Genesis().Settings.Additions().Earlier.ChainID
+	return slices.Concat(chainID[:], a.address[:])
 }
 
 func (a *Account) report(err error) {

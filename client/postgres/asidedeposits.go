@@ -128,7 +128,7 @@ func (r *receiver) retry(ctx context.Context, id string) error {
 	}
 	asking, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	receipt, err := r.account.client.Receipt(asking, hash, r.wait)
+	receipt, err := r.account.client.ReceiptOf(asking, r.account.address, hash, r.wait)
 	if err != nil {
 		return fmt.Errorf("the deposit %s: %w", id, err)
 	}

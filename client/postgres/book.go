@@ -9,18 +9,16 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// bookBehind is the code of queue.sql for a checkpoint that would leave a gap.
-const bookBehind = "QW003"
+const (
+	// bookBehind is the code of queue.sql for a checkpoint that would leave a gap.
+	bookBehind = "QW003"
+	// bookPage is how many entries one statement brings, and quillway_book_page gives unless they are the last.
+	bookPage = 20_000
+)
 
 // A book is an account's part of quillway_book. Its statements last as long as the term and not the wallet's call, since to
 // give one up costs its connection.
 type book struct{ *store }
-
-// earlierKey names the account on the network from which this one was refounded, or else none.
-func (b book) earlierKey() []byte {
-	chainID := b.account.client.Genesis().Settings.Additions().Earlier.ChainID
-	return slices.Concat(chainID[:], b.account.address[:])
-}
 
 func (b book) Find(_ context.Context, refs []ledger.Ref) (*client.Checkpoint, []client.Entry, error) {
 	wanted := make([][]byte, len(refs))
@@ -30,9 +28,16 @@ func (b book) Find(_ context.Context, refs []ledger.Ref) (*client.Checkpoint, []
 	return b.read("quillway_find_in_book($1, $2, $3)", wanted)
 }
 
-func (b book) From(_ context.Context, height uint64) ([]client.Entry, error) {
-	_, entries, err := b.read("quillway_book_from($1, $2, $3)", height)
-	return entries, err
+func (b book) From(_ context.Context, height uint64) (all []client.Entry, _ error) {
+	for {
+		_, page, err := b.read("quillway_book_page($1, $2, $3)", height)
+		if all = append(all, page...); err != nil || len(page) < bookPage {
+			return all, err
+		}
+		for _, e := range page {
+			height = max(height, e.Height+1)
+		}
+	}
 }
 
 func (b book) read(from string, arg any) (newest *client.Checkpoint, entries []client.Entry, _ error) {
@@ -40,7 +45,7 @@ func (b book) read(from string, arg any) (newest *client.Checkpoint, entries []c
 	var c client.Checkpoint
 	var owner, ref, id, transfer, blockHash []byte
 	into := []any{&owner, &ref, &id, &c.Height, &c.TimeMillis, &transfer, &blockHash, &c.Nonce, &c.Fenced, &c.Unread, &c.Settled}
-	err := b.account.query(b.ctx, "SELECT "+columns+" FROM "+from, []any{b.earlierKey(), arg}, into, func() (err error) {
+	err := b.account.query(b.ctx, "SELECT "+columns+" FROM "+from, []any{b.account.earlierKey(), arg}, into, func() (err error) {
 		if len(id) == 0 {
 			copy(c.ChainID[:], owner)
 			c.Account = b.account.address
@@ -62,11 +67,28 @@ func (b book) read(from string, arg any) (newest *client.Checkpoint, entries []c
 }
 
 func (b book) Add(_ context.Context, entries []client.Entry) error {
-	return b.add(0, nil, entries)
+	for page := range slices.Chunk(entries, bookPage) {
+		if err := b.add(0, nil, page); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (b book) Advance(_ context.Context, from uint64, to client.Checkpoint, entries []client.Entry) error {
-	return b.add(from, pointOf(to), entries)
+func (b book) Advance(ctx context.Context, from uint64, to client.Checkpoint, entries []client.Entry) error {
+	if len(entries) <= bookPage {
+		return b.add(from, pointOf(to), entries)
+	}
+	if err := b.Add(ctx, entries); err != nil {
+		return err
+	}
+	var passed int
+	for _, e := range entries {
+		if from < e.Height && e.Height <= to.Height {
+			passed++
+		}
+	}
+	return b.write("CALL quillway_advance_book($1, $2, $3, $4)", from, pointOf(to), passed)
 }
 
 func (b book) add(after uint64, point []uint64, entries []client.Entry) error {
@@ -76,7 +98,11 @@ func (b book) add(after uint64, point []uint64, entries []client.Entry) error {
 		heights, times = append(heights, e.Height), append(times, max(e.Time.UnixMilli(), 0))
 	}
 	const sql = "CALL quillway_add_to_book($1, $2, $3, $4, $5, $6, $7, $8, $9)"
-	err := b.account.exec(b.ctx, sql, after, point, refs, ids, heights, times, transfers, blockHashes)
+	return b.write(sql, after, point, refs, ids, heights, times, transfers, blockHashes)
+}
+
+func (b book) write(sql string, args ...any) error {
+	err := b.account.exec(b.ctx, sql, args...)
 	if hasCode(err, bookBehind) {
 		return client.ErrBookBehind
 	}
@@ -84,7 +110,7 @@ func (b book) add(after uint64, point []uint64, entries []client.Entry) error {
 }
 
 func (b book) Refound(_ context.Context, lastHeight uint64, opening client.Checkpoint) error {
-	return b.fail(b.account.exec(b.ctx, "CALL quillway_refound_book($1, $2, $3, $4)", b.earlierKey(), lastHeight, pointOf(opening)))
+	return b.fail(b.account.exec(b.ctx, "CALL quillway_refound_book($1, $2, $3, $4)", b.account.earlierKey(), lastHeight, pointOf(opening)))
 }
 
 func pointOf(c client.Checkpoint) []uint64 {

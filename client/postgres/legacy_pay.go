@@ -130,11 +130,11 @@ func (p *leasePayer) start(payments []client.Payment) error {
 func (p *leasePayer) pay(payments []client.Payment) {
 	outcomes, err := p.wallet.SendAll(p.ctx, payments, client.Options{})
 	if len(payments) == 1 && errors.Is(err, client.ErrBelowReserve) {
-		if err = p.awaitOpeners(payments[0].Ref); err == nil {
+		if err = p.awaitOpeners(Order{Ref: payments[0].Ref}); err == nil {
 			outcomes, err = p.wallet.SendAll(p.ctx, payments, client.Options{})
 		}
 	}
-	switch isRefused := isAny(err, refusals); {
+	switch isRefused := client.IsRefusal(err) && !errors.Is(err, client.ErrWrongKeys); {
 	case !isRefused && err != nil && (p.ctx.Err() != nil || isBehind(err) || isAny(err, stopEveryOrder)):
 		p.end(err)
 	case err != nil && len(payments) > 1:

@@ -27,7 +27,7 @@ type Result struct {
 	// ended first. The order may then yet be paid: send it again to find out.
 	Status client.Status
 	Reason string      // why it was rejected
-	ID     ledger.Hash // of its transfer, once confirmed; Client.Receipt takes it
+	ID     ledger.Hash // of its transfer, once confirmed; Client.ReceiptOf takes it
 	Height uint64
 	// Err is client.ErrRefReused if the ref names another order. This one is then Rejected.
 	Err error
@@ -169,7 +169,7 @@ func (a *Account) serve(ctx context.Context, waiters []*waiter) error {
 		}
 	}
 	found := make(map[string]placedOrder, len(all))
-	err := a.readOrders(ctx, "quillway_find_orders($1, $2)", []any{asBytes(all)}, func(o placedOrder) { found[o.Ref] = o })
+	err := a.readRows(ctx, "quillway_find_orders($1, $2)", []any{asBytes(all)}, func(o placedOrder) { found[o.Ref] = o })
 	if err != nil {
 		return err
 	}
@@ -181,14 +181,16 @@ func (a *Account) serve(ctx context.Context, waiters []*waiter) error {
 			continue
 		}
 		w.placed = o.position > 0 // or else it is in doubt, and waits to be placed again
-		if !o.isFor(w.Order) {
+		// A restore may have let another order have the row of one that is paid. Only the chain can say whose the ref is.
+		if o.Status == client.Pending {
+			continue
+		}
+		if o.unreadable != nil || !o.isFor(w.Order) {
 			err := fmt.Errorf("%w: %q was to %s, with the kind %s, amount %d and memo %q", client.ErrRefReused, o.Ref, o.To.Address(), o.Kind, o.Amount, o.Memo)
 			o.Result = Result{Status: client.Rejected, Reason: err.Error(), Err: err}
 		}
-		if o.Status != client.Pending {
-			w.result <- o.Result
-			delete(a.waiters, w)
-		}
+		w.result <- o.Result
+		delete(a.waiters, w)
 	}
 	return nil
 }
@@ -196,10 +198,21 @@ func (a *Account) serve(ctx context.Context, waiters []*waiter) error {
 type placedOrder struct {
 	Order
 	Result
-	position int64
+	position   int64
+	unreadable error // its terms are unknown
 }
 
+// readOrders is readRows for a caller that can leave none out.
 func (a *Account) readOrders(ctx context.Context, from string, args []any, each func(placedOrder)) error {
+	var unreadable error
+	err := a.readRows(ctx, from, args, func(o placedOrder) {
+		unreadable = cmp.Or(unreadable, o.unreadable)
+		each(o)
+	})
+	return cmp.Or(err, unreadable)
+}
+
+func (a *Account) readRows(ctx context.Context, from string, args []any, each func(placedOrder)) error {
 	var o placedOrder
 	var ref, receiver, reason []byte
 	var id string
@@ -208,9 +221,9 @@ func (a *Account) readOrders(ctx context.Context, from string, args []any, each 
 		if o.ID = (ledger.Hash{}); id != "" {
 			err = o.ID.UnmarshalText([]byte(id))
 		}
-		o.Ref, o.Reason = string(ref), string(reason)
+		o.Ref, o.Reason, o.unreadable = string(ref), string(reason), nil
 		if err := o.readReceiver(receiver); err != nil {
-			return fmt.Errorf("the order %q cannot be read: %w", o.Ref, err)
+			o.unreadable = fmt.Errorf("the order %q cannot be read: %w", o.Ref, err)
 		}
 		each(o)
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyport/quillway/client"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// maxOpenOrders bounds a payer's memory. The rest wait in the database.
+	// maxOpenOrders bounds a payer's memory. The rest wait in the database, as do those that are set aside.
 	maxOpenOrders = 1 << 16
 	// rescanEvery is how often a payer reads the queue from its start, where a restore may have put orders.
 	rescanEvery = 5 * time.Second
@@ -29,18 +30,15 @@ const (
 
 var (
 	errOtherWallet = errors.New("the wallet is of another account")
-	errExpired     = errors.New("the order's time has passed")
 	needAPerson    = []error{ledger.ErrConflict, ledger.ErrUnknownRules, errOtherWallet, errOtherSchema}
 	stopEveryOrder = append([]error{client.ErrBlocked, client.ErrUnknownAccount, client.ErrForeignStore}, needAPerson...)
-	refusals       = []error{
-		client.ErrInsufficientFunds, client.ErrFeeAboveLimit, client.ErrBelowReserve, client.ErrFrozen, client.ErrReceiverFrozen,
-		client.ErrNotAllowed, client.ErrRefReused, client.ErrInvalidPayment, client.ErrNotOpened, errExpired,
-	}
 )
 
 // Pay pays the account's orders, whichever replica placed them. Run it in every replica that has the key. They all pay at once,
 // and the chain takes one transfer for each ref. Below rule version 4 one pays at a time, and if that one dies or freezes,
 // another takes over within 4 s. It calls newWallet each time that it starts afresh.
+//
+// An order waits for the earlier freezes, unfreezes and admissions of its receiver.
 //
 // If the wallet's signer fails with client.ErrNotAllowed, the order is rejected, once the signer has signed a close of its ref.
 // After any other failure it stays pending, and is tried again while later orders go on.
@@ -52,7 +50,7 @@ func (a *Account) Pay(ctx context.Context, newWallet func(client.Store) *client.
 		err := a.payUnderLease(ctx, newWallet)
 		if errors.Is(err, errSwitched) {
 			err = a.withSharedStore(ctx, func(s sharedStore) error {
-				return (&payer{store: s.store, wallet: newWallet(s), open: map[string]bool{}, relief: make(chan struct{})}).run()
+				return newPayer(s.store, newWallet(s)).run()
 			})
 		}
 		if ctx.Err() != nil || isBehind(err) || isAny(err, needAPerson) {
@@ -74,12 +72,14 @@ type payer struct {
 	*store
 	wallet *client.Wallet
 	paying sync.WaitGroup
-	// turns lets one order that is set aside try again at a time, so that those which keep failing take little of the signer's time.
-	turns <-chan time.Time
+	orders *openOrders
+	// mustRescan says that an order has been decided for which the queue may have held others back.
+	mustRescan atomic.Bool
+	closing    atomic.Int64 // orders that are on their way to a rejection
+}
 
-	mu     sync.Mutex
-	open   map[string]bool // the refs that it has read, and not decided
-	relief chan struct{}   // closed when an order that was set aside has passed, since all then may
+func newPayer(s *store, wallet *client.Wallet) *payer {
+	return &payer{store: s, wallet: wallet, orders: newOpenOrders()}
 }
 
 func (p *payer) run() error {
@@ -87,25 +87,42 @@ func (p *payer) run() error {
 		return errOtherWallet
 	}
 	defer p.paying.Wait()
-	p.turns = time.Tick(retryAsideEvery)
+	p.paying.Go(p.retrySetAside)
 	var last placedOrder
 	for size, more, scannedAt := 1, true, time.Now(); p.ctx.Err() == nil && (more || sleep(p.ctx, pollEvery)); {
-		if !more && time.Since(scannedAt) > rescanEvery {
+		if since := time.Since(scannedAt); !more && (since > retryEvery && p.mustRescan.Swap(false) || since > rescanEvery) {
 			last, scannedAt = placedOrder{}, time.Now()
 		}
-		var orders []Order
-		args := p.inTerm(last.position, []byte(last.Ref), p.room())
-		err := p.account.readOrders(p.ctx, "quillway_pending($1, $2, $3, $4, $5, $6, $7)", args, func(o placedOrder) {
-			orders, last = append(orders, o.Order), o
-		})
-		more = len(orders) == maxBatch
-		for orders = p.markOpen(orders); p.fail(err) == nil && len(orders) > 0 && p.ctx.Err() == nil; {
-			count, began := min(size, len(orders)), time.Now()
-			err, orders = p.start(orders[:count]), orders[count:]
-			size = nextSize(size, count, time.Since(began))
+		var rows []placedOrder
+		args := p.inTerm(last.position, []byte(last.Ref), p.orders.room())
+		err := p.account.readRows(p.ctx, "quillway_pending($1, $2, $3, $4, $5, $6, $7)", args, func(o placedOrder) { rows, last = append(rows, o), o })
+		if more = len(rows) == maxBatch; p.fail(err) == nil {
+			size = p.startAll(p.payable(p.orders.add(rows)), size, func() {})
 		}
 	}
 	return context.Cause(p.ctx)
+}
+
+// payable returns the orders of some open rows, and sets aside those that cannot be read.
+func (p *payer) payable(rows []placedOrder) (orders []Order) {
+	for _, o := range rows {
+		if o.unreadable != nil {
+			p.setAside(o.Ref, o.unreadable)
+		} else {
+			orders = append(orders, o.Order)
+		}
+	}
+	return orders
+}
+
+// startAll starts orders in batches, from one of some size on. It returns the size to go on with.
+func (p *payer) startAll(orders []Order, size int, decided func()) int {
+	for len(orders) > 0 && p.ctx.Err() == nil {
+		count, began := min(size, len(orders)), time.Now()
+		_ = p.fail(p.start(orders[:count], decided)) // which ends the loop
+		orders, size = orders[count:], nextSize(size, count, time.Since(began))
+	}
+	return size
 }
 
 // nextSize fits batches to the key's speed, given how long one of so many orders took to sign.
@@ -116,25 +133,8 @@ func nextSize(size, count int, took time.Duration) int {
 	return max(1, min(maxBatch, 4*size, int(time.Duration(count)*signBatchIn/(took+1))))
 }
 
-func (p *payer) room() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return min(maxBatch, maxOpenOrders-len(p.open))
-}
-
-// markOpen returns the orders that were not open already.
-func (p *payer) markOpen(orders []Order) []Order {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.DeleteFunc(orders, func(order Order) bool {
-		wasOpen := p.open[order.Ref]
-		p.open[order.Ref] = true
-		return wasOpen
-	})
-}
-
 // start returns once the wallet has signed or refused a batch, so that earlier orders have the first claim on the funds.
-func (p *payer) start(orders []Order) error {
+func (p *payer) start(orders []Order, decided func()) error {
 	if usesRefs, err := p.wallet.UsesRefs(p.ctx); !usesRefs {
 		return cmp.Or(err, client.ErrNoRefs)
 	}
@@ -145,23 +145,21 @@ func (p *payer) start(orders []Order) error {
 	judged, tell := context.WithCancel(p.ctx)
 	p.paying.Go(func() {
 		defer forget()
-		p.pay(orders, tell)
+		if p.pay(orders, tell) {
+			decided()
+		}
 	})
 	<-judged.Done()
 	return nil
 }
 
-// pay sees orders through. It halves a batch that the wallet refuses or cannot sign, until it has found the orders that are at fault.
-func (p *payer) pay(orders []Order, judged func()) {
-	var wasAside bool
+// pay sees orders through, and reports whether that took one batch. It halves a batch that the wallet refuses or cannot sign, until
+// it has found the orders that are at fault.
+func (p *payer) pay(orders []Order, judged func()) (areDecided bool) {
 	for began := time.Now(); p.ctx.Err() == nil; {
 		outcomes, err := p.send(orders, judged)
-		// A rejection is for good, so it must not rest on what other orders may or may not take.
-		awaitsOthers := errors.Is(err, client.ErrFundsInUse)
-		// Wrong keys are otherwise this replica's own, and another may have the right ones.
-		isOvertaken := orders[0].Kind == ledger.Rekey && errors.Is(err, client.ErrWrongKeys)
-		if len(orders) == 1 && (isAny(err, refusals) && !awaitsOthers || isOvertaken) {
-			outcomes, err = p.reject(orders[0], err)
+		if err != nil && len(orders) == 1 {
+			outcomes, err = p.rejectIfLasting(orders[0], err)
 		}
 		switch {
 		case err != nil && (p.ctx.Err() != nil || isBehind(err) || isAny(err, stopEveryOrder)):
@@ -171,103 +169,43 @@ func (p *payer) pay(orders []Order, judged func()) {
 			halves.Go(func() { p.pay(orders[:len(orders)/2], func() {}) })
 			p.pay(orders[len(orders)/2:], func() {})
 			halves.Wait()
-			return
-		case awaitsOthers:
-			p.awaitTurn()
-			p.endIfOverdue(orders[0], began) // or later orders could keep its funds in use for ever
-			wasAside = true
+			return false
 		case err != nil:
-			p.account.report(fmt.Errorf("the order %q is set aside, to be tried again: %w", orders[0].Ref, err))
-			p.awaitTurn()
-			wasAside, began = true, time.Now()
+			p.setAside(orders[0].Ref, err)
+			return false
 		default:
 			if orders = p.settle(orders, outcomes); orders == nil {
-				if wasAside {
-					p.relieve()
-				}
-				return
+				return true
 			}
 			if err := p.wallet.CheckStore(p.ctx); isBehind(err) || isAny(err, needAPerson) {
 				p.end(err)
 			}
-			p.endIfOverdue(orders[0], began)
+			p.endIfOverdue(orders[0].Ref, began)
 			sleep(p.ctx, retryEvery)
 		}
 	}
+	return false
 }
 
 // endIfOverdue has a new wallet judge all pending orders, in the queue's order.
-func (p *payer) endIfOverdue(order Order, began time.Time) {
+func (p *payer) endIfOverdue(ref string, began time.Time) {
 	if time.Since(began) > judgeAgainAfter {
-		p.end(fmt.Errorf("the order %q has been pending for a minute", order.Ref))
+		p.end(fmt.Errorf("the order %q has been pending for a minute", ref))
 	}
 }
 
 // send gives the wallet some orders, and waits a while for their outcomes.
 func (p *payer) send(orders []Order, judged func()) ([]client.Outcome, error) {
-	call := func() ([]client.Outcome, error) {
-		ctx, cancel := context.WithCancel(p.ctx)
-		defer cancel()
-		defer judged()
-		if slices.ContainsFunc(orders, Order.hasExpired) {
-			return nil, errExpired
-		}
-		return p.wallet.SendAll(ctx, paymentsOf(orders), client.Options{Singly: true, Signed: func() {
-			judged()
-			time.AfterFunc(waitTogether, cancel)
-		}})
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	defer judged()
+	if slices.ContainsFunc(orders, Order.hasExpired) {
+		return nil, errExpired
 	}
-	outcomes, err := call()
-	if len(orders) == 1 && errors.Is(err, client.ErrBelowReserve) {
-		if err = p.awaitOpeners(orders[0].Ref); err == nil {
-			return call()
-		}
-	}
-	return outcomes, err
-}
-
-// awaitOpeners waits for the earlier orders that may open an order's receiver.
-func (s *store) awaitOpeners(ref string) error {
-	for ; ; sleep(s.ctx, retryEvery) {
-		var waits bool
-		if err := s.account.query(s.ctx, "SELECT quillway_awaits_opener($1, $2)", []any{[]byte(ref)}, []any{&waits}, nil); err != nil || !waits {
-			return err
-		}
-	}
-}
-
-// reject closes the ref of an order that the wallet has refused. Another replica's payment may win all the same.
-func (p *payer) reject(order Order, refusal error) ([]client.Outcome, error) {
-	reason := client.ReasonRefused
-	if errors.Is(refusal, client.ErrInsufficientFunds) {
-		reason = client.ReasonNoFunds
-	} else if errors.Is(refusal, errExpired) {
-		reason = client.ReasonExpired
-	}
-	outcomes, err := p.wallet.CloseRefs(p.ctx, reason, order.Ref)
-	if err == nil && outcomes[0].Reason == reason {
-		outcomes[0].Reason += ": " + refusal.Error()
-	}
-	return outcomes, err
-}
-
-// awaitTurn returns when it is time to try again an order that is set aside.
-func (p *payer) awaitTurn() {
-	p.mu.Lock()
-	relief := p.relief
-	p.mu.Unlock()
-	select {
-	case <-p.turns:
-	case <-relief:
-	case <-p.ctx.Done():
-	}
-}
-
-func (p *payer) relieve() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	close(p.relief)
-	p.relief = make(chan struct{})
+	return p.wallet.SendAll(ctx, paymentsOf(orders), client.Options{Singly: true, Signed: func() {
+		judged()
+		time.AfterFunc(waitTogether, cancel)
+	}})
 }
 
 // settle writes down the orders that are decided, and returns the others.
@@ -275,19 +213,21 @@ func (p *payer) settle(orders []Order, outcomes []client.Outcome) (pending []Ord
 	var refs, statuses, reasons, ids []string
 	var receivers, memos [][]byte
 	var heights, amounts []uint64
+	var hasFreedOthers bool
 	for i, o := range outcomes {
 		terms, status, reason, id := orders[i], client.Rejected, o.Reason, ""
 		switch t := o.Transfer; {
 		case o.Status == client.Pending, o.Reason == client.ReasonRefReused: // given that one again, the wallet shows what was paid
 			pending = append(pending, terms)
 			continue
-		case o.Paid() && t != nil && t.Kind() != terms.Kind:
+		case o.Paid() && t != nil && !canOrder(t.Kind()):
 			reason = client.ReasonRefReused
 		case o.Paid():
 			if status, reason, id = client.Confirmed, "", o.ID.String(); t != nil {
 				terms = orderOf(terms.Ref, t)
 			}
 		}
+		hasFreedOthers = hasFreedOthers || orders[i].Kind.ByFreezer()
 		refs, statuses, reasons, ids, heights = append(refs, terms.Ref), append(statuses, string(status)), append(reasons, reason), append(ids, id), append(heights, o.Height)
 		receivers, amounts, memos = append(receivers, terms.receiver()), append(amounts, terms.Amount), append(memos, append([]byte{}, terms.Memo...))
 	}
@@ -295,10 +235,8 @@ func (p *payer) settle(orders []Order, outcomes []client.Outcome) (pending []Ord
 		const sql = "CALL quillway_settle($1, $2, $3, $4, $5, $6, $7, $8, $9)"
 		_ = p.fail(p.account.exec(p.ctx, sql, asBytes(refs), statuses, asBytes(reasons), ids, heights, receivers, amounts, memos)) // the next payer reads them again
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, ref := range refs {
-		delete(p.open, ref)
+	if p.orders.forget(refs); hasFreedOthers {
+		p.mustRescan.Store(true)
 	}
 	return pending
 }

@@ -67,6 +67,24 @@ CREATE OR REPLACE FUNCTION quillway_book_from(the_key bytea, earlier_key bytea, 
   SELECT * FROM quillway_book WHERE owner = (SELECT quillway_book_owner(the_key, earlier_key)) AND height >= the_height AND id <> ''
 $$;
 
+-- Gives the first whole blocks of quillway_book_from, up to the one that has the 20,000th entry.
+CREATE OR REPLACE FUNCTION quillway_book_page(the_key bytea, earlier_key bytea, the_height bigint)
+  RETURNS TABLE (owner bytea, ref bytea, id bytea, height bigint, time_ms bigint, transfer bytea, block_hash bytea, nonce bigint, fenced boolean, unread bigint, settled bigint)
+  LANGUAGE sql STABLE SET enable_seqscan = off AS $$
+  WITH whose AS MATERIALIZED (SELECT quillway_book_owner(the_key, earlier_key))
+  SELECT * FROM quillway_book WHERE owner = (TABLE whose) AND id <> '' AND height BETWEEN the_height AND (
+    SELECT max(height) FROM (SELECT height FROM quillway_book WHERE owner = (TABLE whose) AND id <> '' AND height >= the_height ORDER BY height LIMIT 20000) AS first)
+$$;
+
+-- Moves the checkpoint past more entries than one statement could bring. It counts them, since a restore may have lost some since.
+CREATE OR REPLACE PROCEDURE quillway_advance_book(the_key bytea, after bigint, point bigint[], entries bigint) LANGUAGE plpgsql AS $$
+BEGIN
+  CALL quillway_add_to_book(the_key, after, point, '{}', '{}', '{}', '{}', '{}', '{}');
+  IF (SELECT count(*) FROM quillway_book WHERE owner = the_key AND id <> '' AND height > after AND height <= point[1]) < entries THEN
+    RAISE SQLSTATE 'QW003' USING MESSAGE = 'the book has lost entries that were just added';
+  END IF;
+END $$;
+
 -- Replicas write the same rows at once, which fails above this level. A procedure can choose its level and still be one statement,
 -- so that a replica which freezes keeps no lock.
 CREATE OR REPLACE PROCEDURE quillway_read_committed() LANGUAGE plpgsql AS $$

@@ -34,7 +34,7 @@ CREATE TABLE IF NOT EXISTS quillway_orders (
   receiver bytea NOT NULL,
   amount bigint NOT NULL,
   memo bytea NOT NULL,
-  status text NOT NULL DEFAULT 'pending', -- and then confirmed or rejected, for good
+  status text NOT NULL DEFAULT 'pending', -- and then confirmed or rejected, for good; but see quillway_give_up_blocks
   reason bytea NOT NULL DEFAULT '',
   transfer_id text NOT NULL DEFAULT '',
   height bigint NOT NULL DEFAULT 0,
@@ -44,6 +44,9 @@ CREATE TABLE IF NOT EXISTS quillway_orders (
   PRIMARY KEY (account, ref)
 );
 CREATE INDEX IF NOT EXISTS quillway_orders_account_position_idx ON quillway_orders (account, position) WHERE status = 'pending';
+-- The pending freezes, unfreezes and admissions.
+CREATE INDEX IF NOT EXISTS quillway_orders_account_substr_idx ON quillway_orders (account, substr(receiver, 1, 32))
+  WHERE status = 'pending' AND substr(receiver, 33, 1) IN ('\x02', '\x03', '\x05');
 CREATE INDEX IF NOT EXISTS quillway_orders_account_alias_idx ON quillway_orders (account, alias) WHERE alias IS NOT NULL;
 
 -- The wallet's store: all that the account has signed.
@@ -183,6 +186,9 @@ SELECT quillway_durable();
 DELETE FROM quillway_orders AS o USING quillway_transfers AS t WHERE (t.account, t.ref) = (o.account, o.ref) AND status <> 'confirmed'
   AND (o.receiver, o.amount, o.memo) <> (SELECT * FROM quillway_terms(transfer));
 
+-- Earlier versions rejected a row whose ref had paid an order of another kind. Once it is settled again, it has the terms that were paid.
+UPDATE quillway_orders SET status = 'pending', reason = '' WHERE status = 'rejected' AND reason = 'ref_reused' AND origin = 'refs';
+
 -- Gives each ref of quillway_unordered a pending order. A person runs it.
 CREATE OR REPLACE FUNCTION quillway_list_as_orders(the_account integer) RETURNS void LANGUAGE sql AS $$
   SELECT quillway_durable();
@@ -212,7 +218,7 @@ BEGIN
     RAISE 'the ref "%" has a transfer on the earlier network and no order, as after a reconcile. Run SELECT quillway_list_as_orders(%); then carry over again',
       encode(doubtful, 'escape'), earlier;
   END IF;
-  SELECT ref INTO doubtful FROM quillway_orders JOIN quillway_transfers USING (account, ref) WHERE account = earlier AND status NOT IN ('confirmed', 'rejected') LIMIT 1;
+  SELECT ref INTO doubtful FROM quillway_orders JOIN quillway_transfers USING (account, ref) WHERE account = earlier AND status NOT IN ('confirmed', 'rejected', 'lost') LIMIT 1;
   IF FOUND THEN
     RAISE 'the order "%" was signed on the earlier network, and is still pending; in quillway_orders, set the status of each such order to confirmed or rejected, as that network''s last blocks show',
       encode(doubtful, 'escape');
@@ -223,7 +229,7 @@ BEGIN
       coalesce('the last that they have as paid is "' || encode(last_paid, 'escape') || '"', 'they have none as paid'), earlier, format(again, 'true', all_is_credited::text);
   END IF;
   SELECT ref INTO doubtful FROM quillway_orders
-    WHERE account = earlier AND status NOT IN ('confirmed', 'rejected') AND quillway_is_original(xmin, origin, the_origin) IS NOT TRUE LIMIT 1;
+    WHERE account = earlier AND status NOT IN ('confirmed', 'rejected', 'lost') AND quillway_is_original(xmin, origin, the_origin) IS NOT TRUE LIMIT 1;
   IF FOUND THEN
     RAISE 'the order "%" is pending, and may have been paid after a backup was made; in quillway_orders, set the status of each such order of the account % to confirmed or rejected, or delete it if it was never decided',
       encode(doubtful, 'escape'), earlier;
@@ -232,13 +238,60 @@ BEGIN
       coalesce(balance::text, 'unknown'), (SELECT count(*) FROM jsonb_each(set_aside))), ', and ')
     INTO cursors FROM quillway_cursors WHERE account = earlier;
   IF all_is_credited IS NOT TRUE AND cursors IS NOT NULL THEN
-    RAISE 'crediting on the earlier network stopped for %. Any later deposit is in this network''s opening balance, and no replica will credit it. Compare the balances, and credit by hand those that its plan does not skip. Then run %',
+    RAISE 'crediting on the earlier network stopped for %. Any later deposit is in this network''s opening balance, and no replica will credit it. Compare the balances, and credit by hand those that its plan does not skip. Money that came back from pockets is in that balance too, as that of every hold which was still open, and is no deposit. Then run %',
       cursors, format(again, lacks_nothing::text, 'true');
   END IF;
-  INSERT INTO quillway_orders (account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias)
-    SELECT the_account, ref, receiver, amount, memo, status, reason, transfer_id, height, alias FROM quillway_orders WHERE account = earlier AND status <> 'pending'
-    ORDER BY position ON CONFLICT (account, ref) DO NOTHING;
+  INSERT INTO quillway_orders (account, ref, receiver, amount, memo, even_if_frozen, status, reason, transfer_id, height, alias, origin)
+    SELECT the_account, ref, receiver, amount, memo, even_if_frozen, replace(status, 'lost', 'pending'), reason, transfer_id, height, alias,
+      CASE status WHEN 'lost' THEN 'refs' ELSE '' END
+    FROM quillway_orders WHERE account = earlier AND status <> 'pending' ORDER BY position ON CONFLICT (account, ref) DO NOTHING;
 END $$;
+
+-- The orders that a network paid above its last block. A row that it had from a still earlier network has that one's height, and no origin.
+CREATE OR REPLACE FUNCTION quillway_lost_orders(earlier_key bytea, last_height bigint)
+  RETURNS TABLE (ref bytea, receiver bytea, amount bigint, height bigint, transfer_id text) LANGUAGE sql STABLE AS $$
+  SELECT ref, receiver, amount, height, transfer_id FROM quillway_orders AS o
+    WHERE account = (SELECT quillway_account(earlier_key)) AND status = 'confirmed' AND height > last_height
+      AND (origin <> '' OR EXISTS (SELECT FROM quillway_transfers WHERE account = o.account AND ref = o.ref))
+    ORDER BY position
+$$;
+
+-- Refuses an account whose tables have payments or credits of blocks that its network's founders gave up, carried over or not.
+CREATE OR REPLACE FUNCTION quillway_check_last_blocks(the_key bytea, earlier_key bytea, last_height bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  earlier integer := (SELECT id FROM quillway_accounts WHERE id = quillway_account(earlier_key) AND term IS DISTINCT FROM 'refs ended');
+  named text := format('decode(%L, ''hex''), %s', encode(earlier_key, 'hex'), last_height);
+  orders text;
+  cursors text;
+BEGIN
+  IF earlier IS NULL THEN
+    RETURN;
+  END IF;
+  SELECT format(' These orders were told as confirmed, and their receivers have nothing (%s in all): %s. SELECT * FROM quillway_lost_orders(%s) lists them. '
+      'They will be paid on this network; for any that you have made good in another way, first set height to 0 in quillway_orders.',
+      count(*), array_to_string((array_agg('"' || encode(ref, 'escape') || '"'))[1:20], ', '), named)
+    INTO orders FROM quillway_lost_orders(earlier_key, last_height) HAVING count(*) > 0;
+  SELECT string_agg(format(' The cursor "%s" has passed blocks %s to %s, whose deposits nobody has, so take their credits back.',
+      encode(name, 'escape'), last_height + 1, height - (index = 0)::integer), '')
+    INTO cursors FROM quillway_cursors WHERE account = earlier AND (height, index) > (last_height + 1, 0);
+  IF coalesce(orders, cursors) IS NOT NULL THEN
+    RAISE 'this network goes on from block % of the earlier one, and all later blocks are lost.% Then run SELECT quillway_give_up_blocks(decode(%, ''hex''), %)',
+      last_height, concat(orders, cursors), quote_literal(encode(the_key, 'hex')), named;
+  END IF;
+  UPDATE quillway_accounts SET term = 'refs ended' WHERE id = earlier; -- so that no later start reads all its orders
+END $$;
+
+-- Has the lost orders paid again, and takes the earlier network's cursors back to its end. A person runs it.
+CREATE OR REPLACE FUNCTION quillway_give_up_blocks(the_key bytea, earlier_key bytea, last_height bigint) RETURNS void LANGUAGE sql AS $$
+  SELECT quillway_durable();
+  UPDATE quillway_orders AS o SET status = 'pending', origin = 'refs', transfer_id = '', height = 0 FROM quillway_lost_orders(earlier_key, last_height) AS lost
+    WHERE account = (SELECT quillway_account(the_key)) AND (o.ref, o.transfer_id, o.status) = (lost.ref, lost.transfer_id, 'confirmed');
+  UPDATE quillway_orders SET status = 'lost', transfer_id = '', height = 0
+    WHERE account = (SELECT quillway_account(earlier_key)) AND ref IN (SELECT ref FROM quillway_lost_orders(earlier_key, last_height));
+  UPDATE quillway_cursors SET height = last_height + 1, index = 0, balance = NULL, nonce = NULL,
+      set_aside = set_aside - ARRAY(SELECT key FROM jsonb_each(set_aside) WHERE (value->>'height')::bigint > last_height)
+    WHERE account = (SELECT quillway_account(earlier_key)) AND (height, index) > (last_height + 1, 0)
+$$;
 
 -- Refuses an account that another schema has too, since each schema would pay its orders and credit its deposits.
 CREATE OR REPLACE FUNCTION quillway_open_account(the_key bytea, the_version integer, is_devnet boolean) RETURNS void LANGUAGE plpgsql AS $$
@@ -246,7 +299,7 @@ DECLARE
   other regnamespace;
   is_there boolean;
 BEGIN
-  IF the_version <> quillway_version() THEN
+  IF the_version NOT BETWEEN 5 AND quillway_version() THEN -- versions 5 and 6 have the same tables
     RAISE 'Quillway''s tables have version %, and this replica knows version %; upgrade it', quillway_version(), the_version;
   END IF;
   PERFORM quillway_check_whole();
@@ -425,18 +478,35 @@ BEGIN
   RETURN QUERY SELECT t.transfer FROM quillway_transfers AS t WHERE account = the_account AND nonce >= the_nonce ORDER BY position;
 END $$;
 
+-- The payee of a hold's pocket, or else null.
+CREATE OR REPLACE FUNCTION quillway_payee(receiver bytea) RETURNS bytea LANGUAGE sql IMMUTABLE AS $$
+  SELECT CASE WHEN substr(receiver, 33, 1) = '\x06' THEN substr(receiver, 78, 32) END
+$$;
+
 -- Gives the orders after the last that the term has read. It fails if that one is lost, since new orders may then come before it.
+--
+-- The ledger takes transfers with refs in any order. So an order is held back while an earlier freeze, unfreeze or admission of its
+-- receiver, or of its payee, is pending. If its time has passed it is given with the status 'overdue', only to be closed. The + 0 keeps
+-- the planner from reading all earlier orders.
 CREATE OR REPLACE FUNCTION quillway_pending(the_key bytea, the_term text, was_saved bigint, was_decided bigint, after bigint, after_ref bytea, most integer)
   RETURNS SETOF quillway_order_row LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_in_term(the_key, the_term, was_saved, was_decided);
   the_origin text := quillway_origin();
+  now_ms bytea := int8send((extract(epoch FROM now()) * 1000)::bigint);
 BEGIN
   IF after > 0 AND NOT EXISTS (SELECT FROM quillway_order(the_account, after_ref) WHERE position = after) THEN
     RAISE 'the database has lost orders that this replica had read';
   END IF;
-  RETURN QUERY SELECT * FROM quillway_orders AS o
-    WHERE account = the_account AND status = 'pending' AND position > after AND NOT quillway_is_in_doubt(o, the_origin) ORDER BY position LIMIT most;
+  RETURN QUERY SELECT account, ref, position, receiver, amount, memo, CASE WHEN waits THEN 'overdue' ELSE status END,
+      reason, transfer_id, height, even_if_frozen, alias, origin
+    FROM quillway_orders AS o LEFT JOIN LATERAL (
+      SELECT true AS waits FROM quillway_orders AS e
+      WHERE e.account = the_account AND e.status = 'pending' AND substr(e.receiver, 33, 1) IN ('\x02', '\x03', '\x05')
+        AND substr(e.receiver, 1, 32) IN (substr(o.receiver, 1, 32), quillway_payee(o.receiver)) AND e.position + 0 < o.position LIMIT 1) AS earlier ON true
+    WHERE account = the_account AND status = 'pending' AND position > after AND NOT quillway_is_in_doubt(o, the_origin)
+      AND (waits IS NULL OR substr(receiver, 34, 8) BETWEEN int8send(1) AND now_ms)
+    ORDER BY position LIMIT most;
   IF FOUND THEN
     PERFORM quillway_await_standby(the_account);
   END IF;
@@ -451,7 +521,8 @@ BEGIN
   RETURN QUERY SELECT * FROM quillway_orders WHERE account = the_account AND status = 'pending';
 END $$;
 
--- Says whether an order that is too small to open its receiver comes after a pending one that is larger, or of another kind.
+-- Says whether an earlier pending order may yet make an order's receiver able to take it: one that is larger, or of another kind, or
+-- is to its payee.
 CREATE OR REPLACE FUNCTION quillway_awaits_opener(the_key bytea, the_ref bytea) RETURNS boolean LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_account(the_key);
@@ -460,13 +531,15 @@ DECLARE
 BEGIN
   SELECT * INTO small FROM quillway_order(the_account, the_ref);
   RETURN EXISTS (SELECT FROM quillway_orders AS o
-    WHERE account = the_account AND status = 'pending' AND position < small.position AND substr(receiver, 1, 32) = substr(small.receiver, 1, 32)
-      AND (amount > small.amount OR substr(receiver, 33, 1) > '\x01') AND NOT quillway_is_in_doubt(o, the_origin));
+    WHERE account = the_account AND status = 'pending' AND position < small.position
+      AND (substr(receiver, 1, 32) = substr(small.receiver, 1, 32) AND (amount > small.amount OR substr(receiver, 33, 1) > '\x01')
+        OR substr(receiver, 1, 32) = quillway_payee(small.receiver))
+      AND NOT quillway_is_in_doubt(o, the_origin));
 END $$;
 
 -- It comes last, since the packages take it to mean that all the rest is there. A dump of version 1 replaces the tables, and not this.
 CREATE OR REPLACE FUNCTION quillway_version() RETURNS integer LANGUAGE sql STABLE AS $$
-  SELECT CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass('quillway_orders') AND attname = 'ref' AND atttypid = 'text'::regtype) THEN 1 ELSE 5 END
+  SELECT CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass('quillway_orders') AND attname = 'ref' AND atttypid = 'text'::regtype) THEN 1 ELSE 6 END
 $$;
 
 SELECT set_config('search_path', path, true) FROM current_setting('quillway.search_path', true) AS path WHERE path <> '';

@@ -15,7 +15,11 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-const maxRefBytes = 256
+const (
+	maxRefBytes = 256
+	// longestLife is the most that one signature of an order lasts, whatever its expiry.
+	longestLife = 9 * 365 * 24 * time.Hour
+)
 
 // An Order is a payment that any replica may be given, any number of times. Its fee is the wallet's usual one.
 type Order struct {
@@ -43,7 +47,7 @@ func (o Order) payment() client.Payment {
 		Kind: o.Kind, Pocket: o.Pocket, HoldFor: o.HoldFor, Approval: o.Approval,
 	}
 	if !o.ExpiresAt.IsZero() {
-		p.Expires = max(time.Until(o.ExpiresAt), time.Millisecond)
+		p.Expires = min(max(time.Until(o.ExpiresAt), time.Millisecond), longestLife)
 	}
 	return p
 }
@@ -60,6 +64,10 @@ func (o Order) isPlain() bool { return o.Kind == ledger.Pay && o.ExpiresAt.IsZer
 
 func (o Order) hasExpired() bool { return !o.ExpiresAt.IsZero() && time.Now().After(o.ExpiresAt) }
 
+func canOrder(kind ledger.TransferKind) bool {
+	return kind == ledger.Pay || kind == ledger.Hold || kind == ledger.Rekey || kind.ByFreezer()
+}
+
 // checked returns a copy, as the database will give it back.
 func (o Order) checked(from ledger.Key) (Order, error) {
 	switch o.Kind = cmp.Or(o.Kind, ledger.Pay); {
@@ -67,8 +75,11 @@ func (o Order) checked(from ledger.Key) (Order, error) {
 		return o, fmt.Errorf("an order needs a ref, which is text of at most %d bytes", maxRefBytes)
 	case o.Amount > math.MaxInt64:
 		return o, errors.New("the amount must be below 2^63")
-	case o.Kind != ledger.Pay && o.Kind != ledger.Hold && o.Kind != ledger.Rekey && !o.Kind.ByFreezer():
+	case !canOrder(o.Kind):
 		return o, fmt.Errorf("replicas cannot send the kind %s; a take or a seizure begins with Client.NewOrder", o.Kind)
+	}
+	if o.ExpiresAt.Unix() >= ledger.MaxDeadlineMillis/1000 { // its milliseconds may not fit a number
+		o.ExpiresAt = time.UnixMilli(ledger.MaxDeadlineMillis)
 	}
 	p, err := o.payment().Checked(from)
 	if err != nil {
@@ -116,8 +127,8 @@ func (o *Order) readReceiver(data []byte) (err error) {
 	} else if len(data) < 9 {
 		return errors.New("its receiver is cut short")
 	}
-	if expires := int64(binary.BigEndian.Uint64(data[1:])); expires != 0 {
-		o.ExpiresAt = time.UnixMilli(expires)
+	if expires := binary.BigEndian.Uint64(data[1:]); expires != 0 {
+		o.ExpiresAt = time.UnixMilli(int64(min(expires, ledger.MaxDeadlineMillis)))
 	}
 	switch o.Kind, data = ledger.TransferKind(data[0]), bytes.Clone(data[9:]); {
 	case o.Kind == ledger.Hold && len(data) > 4:
@@ -125,7 +136,7 @@ func (o *Order) readReceiver(data []byte) (err error) {
 		*o.Pocket, err = ledger.ParsePocket(data[4:])
 	case o.Kind == ledger.Rekey:
 		o.Approval, err = ledger.ParseApproval(o.To, data)
-	case len(data) > 0:
+	case len(data) > 0 || !canOrder(o.Kind):
 		err = errors.New("its receiver has terms that this release does not know")
 	}
 	return err

@@ -25,7 +25,7 @@ BEGIN
   END IF;
   PERFORM set_config('search_path', quote_ident(home), true);
   IF to_regproc('quillway_version') IS NOT NULL THEN
-    IF quillway_version() > 5 THEN
+    IF quillway_version() > 6 THEN
       RAISE 'Quillway''s tables are of a later release than this script';
     END IF;
   END IF;

@@ -1,10 +1,19 @@
 package postgres_test
 
 import (
+	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/postgres"
+	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // refuseCredits has the service's table refuse some memos.
@@ -70,4 +79,26 @@ func TestAServiceThatCanCreditNothingKeepsTheChainsOrder(t *testing.T) {
 		relent()
 		p.credited("abc")
 	})
+}
+
+func TestOnAPrivateNetworkADepositThatIsSetAsideIsCreditedHoweverManyAccountsAClientReadsFor(t *testing.T) {
+	t.Parallel()
+	for _, language := range []string{"Go", "TypeScript"} {
+		t.Run(language, func(t *testing.T) {
+			t.Parallel()
+			devnettest.Program(t)
+			d := newDatabase(t)
+			network := devnettest.Start(t, devnet.Options{Signers: 1, Gateways: 1, Private: true, BlockInterval: 250 * time.Millisecond})
+			gateway := network.Manifest().Gateways[0]
+			c := must(client.New(client.Config{Gateways: []string{gateway}, Genesis: network.Genesis}))
+			plan := must(must(postgres.Open(t.Context(), d.pool, c, dev(shop))).AddCursor(t.Context(), "shop", client.Cursor{}))
+			deposit := must(c.NewWallet(ledger.DevKey(7), nil).Send(t.Context(), client.Payment{To: dev(shop), Amount: 1, Memo: []byte("x")}, client.Options{}))
+			d.exec(fmt.Sprintf(durably+`UPDATE quillway_cursors SET height = %d + 1, set_aside = '{"%s": {"height": %[1]d, "index": 0}}'`, deposit.Height, deposit.ID))
+			startReplica(t, programOf(t, language), []string{
+				"DATABASE_URL=" + d.url, "GATEWAYS=" + gateway, "GENESIS=" + filepath.Join(network.Dir, "genesis.json"),
+				fmt.Sprint("PAYER=", payer), fmt.Sprint("SHOP=", shop), "KEYLESS=1", "PLAN=" + plan, "READERS=40",
+			}, t.Output(), func(_, _, _ string) {})
+			d.await("SELECT count(*) = 1 FROM credits")
+		})
+	}
 }

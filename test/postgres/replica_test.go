@@ -57,12 +57,16 @@ func (k keyService) Sign(random io.Reader, message []byte, options crypto.Signer
 // others. Each signature takes $SIGN_MS, and fails if its message has the text $REFUSES.
 // The ref $EVEN_IF_FROZEN is so ordered. With $RECONCILES it first settles nonce 0, for the ref $NAMES or none.
 // It also pays from the accounts in $ALSO_PAYS, each of which is a devnet key's number, a colon and a currency's.
-// sdk/postgres/test/replica.ts is its twin.
+// It reads for $READERS more accounts. sdk/postgres/test/replica.ts is its twin.
 func runGoReplica() {
 	ctx, genesis := context.Background(), must(ledger.ParseGenesis(must(os.ReadFile(os.Getenv("GENESIS")))))
 	c := must(client.New(client.Config{Gateways: strings.Split(os.Getenv("GATEWAYS"), ","), Genesis: genesis}))
 	if err := c.ReadAs(client.Reader{Signer: ledger.DevKey(shop)}); err != nil {
 		panic(err)
+	}
+	readers, _ := strconv.ParseUint(os.Getenv("READERS"), 10, 64)
+	for i := range readers {
+		must(0, c.ReadAs(client.Reader{Signer: ledger.DevKey(10 + i)}))
 	}
 	pool := must(pgxpool.New(ctx, os.Getenv("DATABASE_URL")+"&pool_max_conns=6"))
 	open := func(address ledger.Key) *postgres.Account {

@@ -7,6 +7,8 @@ import type { Database } from "./database.js";
 /** The code of queue.sql for a checkpoint that would leave a gap. */
 const BOOK_BEHIND = "QW003";
 const CHAIN_ID_BYTES = 32;
+/** How many entries one statement brings, and quillway_book_page gives unless they are the last. */
+const PAGE = 20_000;
 
 type Row = Record<"owner" | "ref" | "id" | "transfer" | "block_hash", Buffer> &
   Record<"height" | "time_ms" | "nonce" | "fenced" | "unread" | "settled", string>;
@@ -61,15 +63,25 @@ export class TableBook implements Book {
   }
 
   async from(height: number): Promise<BookEntry[]> {
-    return (await this.#query("SELECT * FROM quillway_book_from($1, $2, $3)", [this.#earlierKey, height])).map(entryOf);
+    for (const all: BookEntry[] = []; ;) {
+      const page = await this.#query("SELECT * FROM quillway_book_page($1, $2, $3)", [this.#earlierKey, height]);
+      for (const entry of page.map(entryOf)) {
+        all.push(entry);
+        height = Math.max(height, entry.height + 1);
+      }
+      if (page.length < PAGE) return all;
+    }
   }
 
-  add(entries: BookEntry[]): Promise<void> {
-    return this.#add(0, null, entries);
+  async add(entries: BookEntry[]): Promise<void> {
+    for (let i = 0; i < entries.length; i += PAGE) await this.#add(0, null, entries.slice(i, i + PAGE));
   }
 
-  advance(from: number, to: Checkpoint, entries: BookEntry[]): Promise<void> {
-    return this.#add(from, pointOf(to), entries);
+  async advance(from: number, to: Checkpoint, entries: BookEntry[]): Promise<void> {
+    if (entries.length <= PAGE) return this.#add(from, pointOf(to), entries);
+    await this.add(entries);
+    const passed = entries.filter(({ height }) => from < height && height <= to.height).length;
+    await this.#query("CALL quillway_advance_book($1, $2, $3, $4)", [from, pointOf(to), passed]);
   }
 
   async #add(after: number, point: number[] | null, entries: BookEntry[]): Promise<void> {

@@ -10,7 +10,7 @@ import pg, { type Pool, type PoolClient } from "pg";
 export const CALL_TIMEOUT_MS = 15_000;
 const TRANSACTION_TIMEOUT_MS = 60_000;
 const CANCEL_TIMEOUT_MS = 1000;
-export const SCHEMA_VERSION = 5;
+export const SCHEMA_VERSION = 6;
 /** After so long a silence the system probes a connection, and ends it about 10 s later if its server has vanished. */
 const KEEP_ALIVE_MS = 2000;
 const WARN_EVERY_MS = 60_000;
@@ -149,6 +149,7 @@ export class Database {
     pool: Pool,
     chain: Uint8Array,
     address: Uint8Array,
+    earlier: { key: Buffer; height: number },
     isDevnet: boolean,
     hasRefs: boolean,
   ): Promise<Database> {
@@ -169,6 +170,7 @@ export class Database {
         await tx.query(schema);
         limit(CALL_TIMEOUT_MS);
       }
+      await tx.query("SELECT quillway_check_last_blocks($1, $2, $3)", [key, earlier.key, earlier.height]);
       await tx.query("SELECT quillway_open_account($1, $2, $3)", [key, SCHEMA_VERSION, isDevnet]);
       if (hasRefs) await tx.query("SELECT quillway_share_term($1)", [key]);
     });

@@ -40,6 +40,12 @@ const LACKS_A_SKIP = "QW001";
 const hasRefs = ({ ruleVersion }: { ruleVersion: number }) => ruleVersion >= 4;
 const NEED_A_PERSON = [StoreBehindError, ConflictError, UnknownRulesError, OtherWalletError, OtherSchemaError];
 
+/** The account's key on the network from which this one was refounded, if any, and that one's last block. */
+function earlierOf({ genesis }: Client, address: string) {
+  const { chainId = "00".repeat(32), height = 0 } = genesis.settings.earlierChain ?? {};
+  return { key: Buffer.concat([fromHex(chainId), parseAddress(address)]), height };
+}
+
 /** One account's part of a database. */
 export class Account {
   /** Told of each failure that `pay`, `send` or `receive` will try to get past, and of the server's warnings, at most one a minute. */
@@ -63,14 +69,22 @@ export class Account {
 
   /**
    * Makes the tables, or upgrades those of an earlier release. It refuses an account that another schema of the database has
-   * too. If a backup or another long transaction keeps an upgrade waiting for 10 s, the error names that process.
+   * too, or whose tables have payments or credits of blocks that a refounding gave up.
+   * If a backup or another long transaction keeps an upgrade waiting for 10 s, the error names that process.
    *
    * The pool stays the caller's, to use and to end. If it has no `connectionTimeoutMillis`, it gets 15 s.
    */
   static async open(pool: Pool, client: Client, address: string): Promise<Account> {
     const key = parseAddress(address);
     const { chainId, file, settings } = client.genesis;
-    const database = await Database.open(pool, fromHex(chainId), key, !!file.opening.dev, hasRefs(settings));
+    const database = await Database.open(
+      pool,
+      fromHex(chainId),
+      key,
+      earlierOf(client, address),
+      !!file.opening.dev,
+      hasRefs(settings),
+    );
     return new Account(database, client, toAddress(key));
   }
 
@@ -93,6 +107,8 @@ export class Account {
    * Pays the account's orders, whichever replica placed them. Run it in every replica that has the key. They all pay at once,
    * and the chain takes one transfer for each ref. Below rule version 4 one pays at a time, and if that one dies or freezes,
    * another takes over within 4 s. It calls `newWallet` each time that it starts afresh.
+   *
+   * An order waits for the earlier freezes, unfreezes and admissions of its receiver.
    *
    * If the wallet's signer throws a `NotAllowedError`, the order is rejected, once the signer has signed a close of its
    * ref. After any other failure it stays pending, and is tried again while later orders go on.
@@ -140,9 +156,7 @@ export class Account {
       if (!(error instanceof SwitchedError)) throw error;
       this.#hasRefs = true;
     }
-    const earlier = this.#client.genesis.settings.earlierChain?.chainId ?? "";
-    const earlierKey = Buffer.concat([fromHex(earlier), parseAddress(this.address)]);
-    return SharedStore.use(this.#database, earlierKey, signal, withShared);
+    return SharedStore.use(this.#database, earlierOf(this.#client, this.address).key, signal, withShared);
   }
 
   /**

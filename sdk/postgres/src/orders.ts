@@ -19,7 +19,7 @@ export interface Result {
    */
   status: "pending" | "confirmed" | "rejected";
   reason?: string;
-  /** Of its transfer, once confirmed. `Client.receipt` takes it. */
+  /** Of its transfer, once confirmed. `Client.receipt` takes it, with the `account`. */
   id?: string;
   height?: number;
   /** Set if the ref names another order. This one is then rejected. */
@@ -58,11 +58,26 @@ interface Waiter {
   answer(result: Result): void;
 }
 
+/** Gives the error of a row that cannot be read, so that it holds no other up. */
+export function tryTermsOf(row: OrderRow): Terms | Error {
+  try {
+    return termsOf(row);
+  } catch (cause) {
+    return new Error(`the order "${row.ref}" cannot be read: ${cause}`, { cause });
+  }
+}
+
+function describe(placed: Terms | Error): string {
+  if (placed instanceof Error) return "an order that this release cannot read";
+  return `${placed.kind === "pay" ? "a payment" : `an order to ${placed.kind},`} of ${placed.amount} to ${placed.to}`;
+}
+
 function resultOf(row: OrderRow, { terms }: Waiter): Result {
-  const placed = termsOf(row);
-  if (!isFor(placed, terms)) {
-    const what = placed.kind === "pay" ? "a payment" : `an order to ${placed.kind},`;
-    const reason = `the ref "${placed.ref}" already names ${what} of ${placed.amount} to ${placed.to}`;
+  // A restore may have let another order have the row of one that is paid. Only the chain can say whose the ref is.
+  if (row.status === "pending") return { status: row.status };
+  const placed = tryTermsOf(row);
+  if (placed instanceof Error || !isFor(placed, terms)) {
+    const reason = `the ref "${terms.ref}" already names ${describe(placed)}`;
     return { status: "rejected", reason, error: new RefReusedError(reason) };
   }
   if (row.status === "confirmed" && !row.transfer_id) return { status: row.status }; // a person has decided it

@@ -2,47 +2,34 @@
 // wallet starts afresh from the database.
 
 import {
-  BelowReserveError,
   BlockedError,
   ConflictError,
-  FeeAboveLimitError,
   ForeignStoreError,
-  FrozenError,
   FundsInUseError,
-  InsufficientFundsError,
-  InvalidPaymentError,
   NoRefsError,
-  NotAllowedError,
-  NotOpenedError,
   reached,
-  ReceiverFrozenError,
   type RefOutcome,
-  RefReusedError,
   StoreBehindError,
   UnknownAccountError,
   UnknownRulesError,
   type Wallet,
-  WrongKeysError,
 } from "@tallyport/quillway";
 
 import { type Database, MAX_BATCH, POLL_MS, RETRY_MS, sleep } from "./database.js";
-import { type OrderRow, termsOf } from "./orders.js";
+import { OpenOrders } from "./openorders.js";
+import { type OrderRow, tryTermsOf } from "./orders.js";
+import { ExpiredError, JUDGE_AGAIN_MS, Rejecter } from "./reject.js";
 import type { SharedStore } from "./store.js";
-import { hasExpired, paymentOf, receiverOf, type Terms as Order } from "./terms.js";
+import { canOrder, hasExpired, paymentOf, receiverOf, setsFreeze, type Terms as Order } from "./terms.js";
 
-/** Bounds a payer's memory. The rest wait in the database. */
-export const MAX_OPEN_ORDERS = 1 << 14;
 /** How often a payer reads the queue from its start, where a restore may have put orders. */
 const RESCAN_MS = 5000;
 /** How long one batch should take to sign. The wallet sends nothing meanwhile. */
 const SIGN_BATCH_MS = 500;
 /** How long the decided orders of a batch wait for the others. */
 const WAIT_TOGETHER_MS = 6000;
-/** How long a payment may be out before a new wallet judges it, since its funds may have gone. */
-const JUDGE_AGAIN_MS = 60_000;
 export const RETRY_ASIDE_MS = 1000;
 const REF_REUSED = "ref_reused";
-class ExpiredError extends Error {}
 export const STOP_EVERY_ORDER = [
   StoreBehindError,
   ConflictError,
@@ -51,27 +38,8 @@ export const STOP_EVERY_ORDER = [
   UnknownAccountError,
   ForeignStoreError,
 ];
-export const REFUSALS = [
-  InsufficientFundsError,
-  FeeAboveLimitError,
-  BelowReserveError,
-  FrozenError,
-  ReceiverFrozenError,
-  NotAllowedError,
-  RefReusedError,
-  InvalidPaymentError,
-  NotOpenedError,
-  ExpiredError,
-];
 
 const stopsEveryOrder = (error: unknown) => STOP_EVERY_ORDER.some((kind) => error instanceof kind);
-
-/** Waits for the earlier orders that may open an order's receiver. */
-export async function awaitOpeners(database: Database, ref: string, signal: AbortSignal): Promise<void> {
-  const waits = () => database.query("SELECT WHERE quillway_awaits_opener($1, $2)", [Buffer.from(ref)]);
-  while ((await waits()).length > 0 && (await sleep(RETRY_MS, signal)));
-  signal.throwIfAborted();
-}
 
 /** Fits batches to the key's speed, given how long one of so many orders took to sign. */
 function nextSize(size: number, count: number, tookMs: number): number {
@@ -80,13 +48,20 @@ function nextSize(size: number, count: number, tookMs: number): number {
 }
 
 /** Has a new wallet judge all pending orders, in the queue's order. */
-function endIfOverdue({ ref }: Order, began: number): void {
+function endIfOverdue(ref: string, began: number): void {
   if (performance.now() - began > JUDGE_AGAIN_MS) throw new Error(`the order "${ref}" has been pending for a minute`);
+}
+
+/** An order that the queue holds back is due only once it has expired by this clock too. */
+function isDue(row: OrderRow): boolean {
+  if (row.status === "pending") return true;
+  const terms = tryTermsOf(row);
+  return !(terms instanceof Error) && hasExpired(terms);
 }
 
 /** A paid ref takes the terms of its transfer. */
 function rowOf(order: Order, { status, reason, id, height, transfer }: RefOutcome) {
-  const isPaid = reached(status) && (transfer?.kind ?? order.kind) === order.kind;
+  const isPaid = reached(status) && canOrder(transfer?.kind ?? order.kind);
   const terms = (isPaid && transfer) || order;
   return [
     Buffer.from(order.ref),
@@ -108,10 +83,9 @@ export async function payFromQueue(
   chainId: string,
 ): Promise<never> {
   const { signal } = store;
-  /** The refs that it has read, and not decided. */
-  const open = new Set<string>();
-  /** Wakes the orders that are set aside. One goes at a time, so that those which keep failing take little of the signer's time. */
-  const aside: (() => void)[] = [];
+  const [open, rejecter] = [new OpenOrders(), new Rejecter(database, wallet, signal)];
+  /** An order has been decided for which the queue may have held others back. */
+  let mustRescan = false;
 
   /** Gives the wallet some orders, and waits a while for their outcomes. */
   async function sendOnce(orders: Order[], judged?: () => void): Promise<RefOutcome[]> {
@@ -125,7 +99,7 @@ export async function payFromQueue(
     signal.throwIfAborted();
     signal.addEventListener("abort", end);
     try {
-      if (orders.some(hasExpired)) throw new ExpiredError("the order's time has passed");
+      if (orders.some(hasExpired)) throw new ExpiredError();
       return await wallet.sendAll(orders.map(paymentOf), { signal: call.signal, onSigned, singly: true });
     } finally {
       clearTimeout(timer);
@@ -134,28 +108,11 @@ export async function payFromQueue(
     }
   }
 
-  /** Closes the ref of an order that the wallet has refused. Another replica's payment may win all the same. */
-  async function reject({ ref }: Order, refusal: Error): Promise<RefOutcome[]> {
-    const otherwise = refusal instanceof ExpiredError ? "expired" : "refused";
-    const reason = refusal instanceof InsufficientFundsError ? "insufficient_funds" : otherwise;
-    const outcomes = await wallet.closeRefs(reason, [ref], { signal });
-    return outcomes.map((o) => (o.reason === reason ? { ...o, reason: `${reason}: ${refusal.message}` } : o));
-  }
-
   const send = (orders: Order[], judged?: () => void): Promise<RefOutcome[]> =>
-    sendOnce(orders, judged)
-      .catch((error) => {
-        if (orders.length > 1 || !(error instanceof BelowReserveError)) throw error;
-        return awaitOpeners(database, orders[0]!.ref, signal).then(() => sendOnce(orders));
-      })
-      .catch((error) => {
-        // Wrong keys are otherwise this replica's own, and another may have the right ones.
-        const isOvertaken = orders[0]!.kind === "rekey" && error instanceof WrongKeysError;
-        if (orders.length > 1 || !(isOvertaken || REFUSALS.some((kind) => error instanceof kind))) throw error;
-        // A rejection is for good, so it must not rest on what other orders may or may not take.
-        if (error instanceof FundsInUseError) throw error;
-        return reject(orders[0]!, error);
-      });
+    sendOnce(orders, judged).catch((error) => {
+      if (orders.length > 1) throw error;
+      return rejecter.rejectIfLasting(orders[0]!, error, () => sendOnce(orders));
+    });
 
   /** Writes down the orders that are decided, and returns the others. Given a reused ref again, the wallet shows what was paid. */
   async function settle(orders: Order[], outcomes: RefOutcome[]): Promise<Order[]> {
@@ -163,71 +120,108 @@ export async function payFromQueue(
     const rows = orders.flatMap((order, i) => (isDecided[i] ? [rowOf(order, outcomes[i]!)] : []));
     const columns = rows[0]?.map((_, column) => rows.map((row) => row[column]));
     if (columns) await database.query("CALL quillway_settle($1, $2, $3, $4, $5, $6, $7, $8, $9)", columns);
-    for (const [i, { ref }] of orders.entries()) if (isDecided[i]) open.delete(ref);
+    for (const order of orders.filter((_, i) => isDecided[i])) {
+      open.forget(order.ref);
+      mustRescan ||= setsFreeze(order);
+    }
     return orders.filter((_, i) => !isDecided[i]);
   }
 
-  /** Sees orders through. It halves a batch that the wallet refuses or cannot sign, until it has found the orders that are at fault. */
-  async function pay(orders: Order[], judged?: () => void): Promise<void> {
-    for (let [wasAside, began] = [false, performance.now()]; ;) {
+  function setAside(ref: string, cause: unknown): void {
+    const since = open.setAside(ref, cause instanceof FundsInUseError);
+    if (since !== undefined) return endIfOverdue(ref, since); // or later orders could keep its funds in use for ever
+    database.report(new Error(`the order "${ref}" is set aside, to be tried again: ${cause}`, { cause }));
+  }
+
+  /**
+   * Sees orders through, and says whether that took one batch. It halves a batch that the wallet refuses or cannot sign, until
+   * it has found the orders that are at fault.
+   */
+  async function pay(orders: Order[], judged?: () => void): Promise<boolean> {
+    for (const began = performance.now(); ; await sleep(RETRY_MS, signal)) {
       let outcomes: RefOutcome[];
       try {
         outcomes = await send(orders, judged);
       } catch (cause) {
         if (signal.aborted || stopsEveryOrder(cause)) throw cause;
         const half = orders.length >> 1;
-        if (half > 0) return void (await Promise.all([pay(orders.slice(0, half)), pay(orders.slice(half))]));
-        const awaitsOthers = cause instanceof FundsInUseError;
-        if (!awaitsOthers)
-          database.report(
-            new Error(`the order "${orders[0]!.ref}" is set aside, to be tried again: ${cause}`, { cause }),
-          );
-        await new Promise<void>((wake) => aside.push(wake));
-        [wasAside, began] = [true, awaitsOthers ? began : performance.now()];
-        endIfOverdue(orders[0]!, began); // or later orders could keep its funds in use for ever
-        continue;
+        if (half > 0) await Promise.all([pay(orders.slice(0, half)), pay(orders.slice(half))]);
+        else setAside(orders[0]!.ref, cause);
+        return false;
       }
-      if ((orders = await settle(orders, outcomes)).length === 0) {
-        if (wasAside) for (const wake of aside.splice(0)) wake(); // once one passes, all may
-        return;
-      }
+      if ((orders = await settle(orders, outcomes)).length === 0) return true;
       await wallet.checkStore({ signal }).catch((error) => {
         if (stopsEveryOrder(error)) throw error;
       });
-      endIfOverdue(orders[0]!, began);
-      await sleep(RETRY_MS, signal);
+      endIfOverdue(orders[0]!.ref, began);
     }
   }
 
   /** Resolves once the wallet has signed or refused a batch, so that earlier orders have the first claim on the funds. */
-  async function start(orders: Order[]): Promise<void> {
+  async function start(orders: Order[], decided?: () => void): Promise<void> {
     if (!(await wallet.usesRefs({ signal }))) throw new NoRefsError();
     const refs = orders.map(({ ref }) => ref);
     const { forget } = await store.remember(refs, chainId);
     await new Promise<void>((judged) => {
       pay(orders, judged)
+        .then((areDecided) => areDecided && decided?.())
         .then(forget, (error) => store.end(error))
         .finally(judged);
     });
   }
 
-  void (async () => {
-    while (await sleep(RETRY_ASIDE_MS, signal)) aside.shift()?.();
-  })();
+  /** Starts the orders of some open rows in batches, from one of some size on. It resolves with the size to go on with. */
+  async function startAll(rows: OrderRow[], size: number, decided?: () => void): Promise<number> {
+    const orders: Order[] = [];
+    for (const row of rows) {
+      const terms = tryTermsOf(row);
+      if (terms instanceof Error) setAside(row.ref.toString(), terms);
+      else orders.push(terms);
+    }
+    while (orders.length > 0 && !signal.aborted) {
+      const [batch, began] = [orders.splice(0, size), performance.now()];
+      await start(batch, decided);
+      size = nextSize(size, batch.length, performance.now() - began);
+    }
+    return size;
+  }
+
+  /** Reads orders again, and says whether some no longer wait, as when another replica has decided them. */
+  async function retry(refs: string[], decided?: () => void): Promise<boolean> {
+    if (refs.length === 0) return false;
+    const sql = "SELECT * FROM quillway_find_orders($1, $2) WHERE status = 'pending' AND position > 0";
+    const rows = await database.query<OrderRow>(sql, [refs.map((ref) => Buffer.from(ref))]);
+    const waiting = new Set(rows.map(({ ref }) => ref.toString()));
+    for (const ref of refs) if (!waiting.has(ref)) open.forget(ref);
+    await startAll(rows, 1, decided);
+    return rows.length < refs.length;
+  }
+
+  /** Tries one order at a time, so that those which keep failing take little of the signer's time. Once one passes, all may. */
+  async function retrySetAside(): Promise<void> {
+    let isRelieved = false;
+    while (await sleep(RETRY_ASIDE_MS, signal)) {
+      const refs = open.takeTurns(isRelieved ? Infinity : 1);
+      if (isRelieved) {
+        isRelieved = false;
+        while (refs.length > 0) await retry(refs.splice(0, MAX_BATCH));
+      } else if (await retry(refs, () => (isRelieved = true))) isRelieved = true;
+    }
+  }
+
+  retrySetAside().catch((error) => store.end(error));
   let last: OrderRow | undefined;
   let [size, scannedAt] = [1, performance.now()];
   for (let more = true; !signal.aborted && (more || (await sleep(POLL_MS, signal)));) {
-    if (!more && performance.now() - scannedAt > RESCAN_MS) [last, scannedAt] = [undefined, performance.now()];
-    const most = Math.min(MAX_BATCH, MAX_OPEN_ORDERS - open.size);
+    if (!more && performance.now() - scannedAt > (mustRescan ? RETRY_MS : RESCAN_MS))
+      [last, scannedAt, mustRescan] = [undefined, performance.now(), false];
     const sql = "SELECT * FROM quillway_pending($1, $2, $3, $4, $5, $6, $7)";
-    const rows: OrderRow[] = await store.read<OrderRow>(sql, [last?.position ?? 0, last?.ref, most]);
+    const rows: OrderRow[] = await store.read<OrderRow>(sql, [last?.position ?? 0, last?.ref, open.room]);
     [last, more] = [rows.at(-1) ?? last, rows.length === MAX_BATCH];
-    const orders = rows.map(termsOf).filter(({ ref }) => !open.has(ref) && open.add(ref));
-    while (orders.length > 0 && !signal.aborted) {
-      const [batch, began] = [orders.splice(0, size), performance.now()];
-      await start(batch);
-      size = nextSize(size, batch.length, performance.now() - began);
-    }
+    size = await startAll(
+      rows.filter((row) => isDue(row) && open.add(row.ref.toString())),
+      size,
+    );
   }
   throw signal.reason;
 }

@@ -236,8 +236,8 @@ export class Receiver {
   }
 
   async #retry(id: string, signal: AbortSignal): Promise<void> {
-    const { client, wait } = this.#source;
-    const receipt = await client.receipt(id, { wait, signal, timeoutMs: CALL_TIMEOUT_MS });
+    const { client, address: account, wait } = this.#source;
+    const receipt = await client.receipt(id, { account, wait, signal, timeoutMs: CALL_TIMEOUT_MS });
     const next = { height: receipt.height, index: receipt.index + 1, chain_id: client.genesis.chainId };
     await this.#withCursor(BEGINNING, async (_, tx) => {
       const [isOwed] = await this.#call("quillway_take_set_aside", [id], tx);

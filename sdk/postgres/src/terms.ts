@@ -27,6 +27,10 @@ const FIELDS = [
   "approval",
 ];
 const MAX_HOLD_SECONDS = 30 * 86_400;
+/** The ledger's latest deadline, in the year 10889. */
+const LATEST_MS = 2 ** 48 - 1;
+/** The most that one signature of an order lasts, whatever its expiry. */
+const LONGEST_LIFE_MS = 9 * 365 * 86_400_000;
 
 interface AnyOrder {
   /** Your own name for it, such as an order number. */
@@ -66,13 +70,18 @@ export interface Terms extends Receiver {
 
 const needsAmount = (kind: string) => kind === "pay" || kind === "hold";
 
+export const canOrder = (kind: string) => Object.hasOwn(KINDS, kind);
+
+/** Whether later orders to the same receiver wait for it. */
+export const setsFreeze = ({ kind }: Receiver) => kind === "freeze" || kind === "unfreeze" || kind === "admit";
+
 export const isPlain = ({ kind, expiresAt }: Receiver) => kind === "pay" && !expiresAt;
 
-export const hasExpired = ({ expiresAt }: Terms) => !!expiresAt && Date.now() > +expiresAt;
+export const hasExpired = ({ expiresAt }: { expiresAt?: Date }) => !!expiresAt && Date.now() > +expiresAt;
 
 export const paymentOf = ({ expiresAt, ...terms }: Terms) => ({
   ...terms,
-  expiresMs: expiresAt && Math.max(+expiresAt - Date.now(), 1),
+  expiresMs: expiresAt && Math.min(Math.max(+expiresAt - Date.now(), 1), LONGEST_LIFE_MS),
 });
 
 function demand(isSo: unknown, message: string): asserts isSo {
@@ -89,7 +98,7 @@ export function checked(order: Order, from: string): Terms {
     typeof ref === "string" && ref && Buffer.byteLength(ref) <= 256 && !/[\0\p{Surrogate}]/u.test(ref),
     "an order needs a ref, which is text of at most 256 bytes",
   );
-  demand(Object.hasOwn(KINDS, kind), `replicas can send the kinds ${Object.keys(KINDS).join(", ")}`);
+  demand(canOrder(kind), `replicas can send the kinds ${Object.keys(KINDS).join(", ")}`);
   demand(typeof memo === "string" || memo instanceof Uint8Array, "a memo is text or a Uint8Array");
   demand(Buffer.from(memo).length <= 64, "a memo has at most 64 bytes");
   demand(typeof (evenIfFrozen ?? false) === "boolean", "evenIfFrozen is true or false");
@@ -118,7 +127,7 @@ export function checked(order: Order, from: string): Terms {
   demand(currencyOf(receiver) === currencyOf(from), `${to} holds another currency than the sender`);
   demand(pocket || amount === 0n || !isPocket(receiver), `${to} is a pocket, which takes no payment`);
   const terms = { ref, kind, to, amount, memo: Buffer.from(memo), evenIfFrozen: evenIfFrozen === true };
-  return { ...terms, pocket, holdSeconds, approval, expiresAt: expiresAt && new Date(expiresAt) };
+  return { ...terms, pocket, holdSeconds, approval, expiresAt: expiresAt && new Date(Math.min(+expiresAt, LATEST_MS)) };
 }
 
 /** Says whether a row has the terms that a caller wants. A freezer's amount may have been raised, to open the receiver. */
@@ -148,7 +157,7 @@ export function termsIn(receiver: Buffer): Receiver {
   if (receiver.length <= 32) return { to, kind: "pay" };
   const kind = Object.entries(KINDS).find(([, number]) => number === receiver[32])?.[0] as Receiver["kind"] | undefined;
   const [expires, rest] = [Number(receiver.readBigUInt64BE(33)), receiver.subarray(41)];
-  const expiresAt = expires ? new Date(expires) : undefined;
+  const expiresAt = expires ? new Date(Math.min(expires, LATEST_MS)) : undefined;
   if (kind === "hold")
     return { to, kind, expiresAt, holdSeconds: rest.readUInt32BE(), pocket: Pocket.parse(rest.subarray(4)) };
   if (kind === "rekey") return { to, kind, expiresAt, approval: Approval.parse(to, rest) };

@@ -13,6 +13,7 @@ const { DATABASE_URL, GATEWAYS, GENESIS, PAYER, SHOP, PLAN, KEYLESS, REFUSES, SI
 const client = new Client({ gateways: GATEWAYS!.split(","), genesis: new Genesis(readFileSync(GENESIS!, "utf8")) });
 const [key, shop] = [PrivateKey.dev(Number(PAYER)), PrivateKey.dev(Number(SHOP)).address];
 client.readAs({ signer: PrivateKey.dev(Number(SHOP)) });
+for (let i = 0; i < Number(process.env.READERS ?? 0); i++) client.readAs({ signer: PrivateKey.dev(10 + i) });
 // With $CONNECTIONS the pool opens so many at once, and keeps them.
 const connections = Number(process.env.CONNECTIONS ?? 0);
 const pool = new pg.Pool({ connectionString: DATABASE_URL, max: connections || 6, min: connections });

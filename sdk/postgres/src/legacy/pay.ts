@@ -1,11 +1,21 @@
 // One term of paying an account's orders. Whatever goes wrong for all of them ends the term, and the next starts afresh from the database.
 
-import { BelowReserveError, type Outcome, type Payment, reached, type Wallet } from "@tallyport/quillway";
+import {
+  BelowReserveError,
+  isRefusal,
+  type Outcome,
+  type Payment,
+  reached,
+  type Wallet,
+  WrongKeysError,
+} from "@tallyport/quillway";
 
 import { type Database, MAX_BATCH, POLL_MS, RETRY_MS, sleep } from "../database.js";
 import { type OrderRow, termsOf } from "../orders.js";
 import { paymentOf } from "../terms.js";
-import { awaitOpeners, MAX_OPEN_ORDERS, REFUSALS, RETRY_ASIDE_MS, STOP_EVERY_ORDER } from "../pay.js";
+import { MAX_OPEN_ORDERS } from "../openorders.js";
+import { RETRY_ASIDE_MS, STOP_EVERY_ORDER } from "../pay.js";
+import { awaitOpeners } from "../reject.js";
 import { type Lease, SwitchedError } from "./lease.js";
 import { Window } from "./window.js";
 
@@ -71,7 +81,7 @@ export async function payOrders(
   const send = (payments: Payment[]): Promise<Outcome[]> =>
     wallet.sendAll(payments, { signal }).catch(async (error) => {
       if (payments.length > 1 || !(error instanceof BelowReserveError)) throw error;
-      await awaitOpeners(database, payments[0]!.ref!, signal);
+      await awaitOpeners(database, { ref: payments[0]!.ref! }, signal);
       return wallet.sendAll(payments, { signal });
     });
 
@@ -88,7 +98,7 @@ export async function payOrders(
     send(payments).then(
       (outcomes) => decide(payments, outcomes),
       async (error: Error) => {
-        const isRefused = REFUSALS.some((kind) => error instanceof kind);
+        const isRefused = isRefusal(error) && !(error instanceof WrongKeysError);
         if (!isRefused && (signal.aborted || STOP_EVERY_ORDER.some((kind) => error instanceof kind))) throw error;
         if (payments.length === 1 && isRefused)
           return decide(payments, [{ status: "rejected", reason: error.message }]);

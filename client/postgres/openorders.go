@@ -1,0 +1,129 @@
+package postgres
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/client"
+)
+
+// openOrders are those that a payer has read, and not decided. Of one that is set aside it keeps only the ref, so any number of
+// them leave room for later orders.
+type openOrders struct {
+	mu    sync.Mutex
+	fresh map[string]bool
+	aside map[string]time.Time // since when it has waited only for other orders' outcomes, or else zero
+	turns []string             // those that are set aside and not being tried, the next first
+}
+
+func newOpenOrders() *openOrders {
+	return &openOrders{fresh: map[string]bool{}, aside: map[string]time.Time{}}
+}
+
+func (o *openOrders) room() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return min(maxBatch, maxOpenOrders-len(o.fresh))
+}
+
+// add returns the rows that were not open already. One that the queue holds back counts only once it has expired by this clock too.
+func (o *openOrders) add(rows []placedOrder) []placedOrder {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.DeleteFunc(rows, func(row placedOrder) bool {
+		if _, isAside := o.aside[row.Ref]; isAside || o.fresh[row.Ref] || row.Status != client.Pending && !row.hasExpired() {
+			return true
+		}
+		o.fresh[row.Ref] = true
+		return false
+	})
+}
+
+func (o *openOrders) forget(refs []string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, ref := range refs {
+		delete(o.fresh, ref)
+		delete(o.aside, ref)
+	}
+}
+
+// setAside returns since when the order has waited only for others, if it does.
+func (o *openOrders) setAside(ref string, awaitsOthers bool) (since time.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if awaitsOthers {
+		since = cmp.Or(o.aside[ref], time.Now())
+	}
+	delete(o.fresh, ref)
+	o.aside[ref], o.turns = since, append(o.turns, ref)
+	return since
+}
+
+func (o *openOrders) takeTurns(most int) (refs []string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	most = min(most, len(o.turns))
+	refs, o.turns = o.turns[:most:most], o.turns[most:]
+	return refs
+}
+
+func (p *payer) setAside(ref string, failure error) {
+	if errors.Is(failure, client.ErrFundsInUse) {
+		p.endIfOverdue(ref, p.orders.setAside(ref, true)) // or later orders could keep its funds in use for ever
+		return
+	}
+	p.orders.setAside(ref, false)
+	p.account.report(fmt.Errorf("the order %q is set aside, to be tried again: %w", ref, failure))
+}
+
+// retrySetAside tries one order at a time, so that those which keep failing take little of the signer's time. Once one passes, all may.
+func (p *payer) retrySetAside() {
+	relief := make(chan struct{}, 1)
+	relieve := func() {
+		select {
+		case relief <- struct{}{}:
+		default:
+		}
+	}
+	for turns := time.Tick(retryAsideEvery); ; {
+		select {
+		case <-turns:
+			if p.retry(p.orders.takeTurns(1), relieve) {
+				relieve()
+			}
+		case <-relief:
+			for refs := range slices.Chunk(p.orders.takeTurns(math.MaxInt), maxBatch) {
+				p.retry(refs, func() {})
+			}
+		case <-p.ctx.Done():
+			return
+		}
+	}
+}
+
+// retry reads orders again, and reports whether some no longer wait, as when another replica has decided them.
+func (p *payer) retry(refs []string, decided func()) (someAreGone bool) {
+	if len(refs) == 0 {
+		return false
+	}
+	var rows []placedOrder
+	waits := map[string]bool{}
+	err := p.account.readRows(p.ctx, "quillway_find_orders($1, $2)", []any{asBytes(refs)}, func(o placedOrder) {
+		if o.Status == client.Pending && o.position > 0 {
+			rows, waits[o.Ref] = append(rows, o), true
+		}
+	})
+	if p.fail(err) != nil {
+		return false
+	}
+	gone := slices.DeleteFunc(refs, func(ref string) bool { return waits[ref] })
+	p.orders.forget(gone)
+	p.startAll(p.payable(rows), 1, decided)
+	return len(gone) > 0
+}

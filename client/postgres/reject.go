@@ -1,0 +1,84 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tallyport/quillway/client"
+)
+
+// A rejection is for good. So this file closes an order's ref only for the order's own terms, for its expiry, or for a state of the
+// ledger that is proven while the close can be paid.
+
+var errExpired = errors.New("the order's time has passed")
+
+// rejectIfLasting takes the failure to send an order. Any error that it returns sets the order aside.
+func (p *payer) rejectIfLasting(order Order, failure error) ([]client.Outcome, error) {
+	if isOwnFault(failure) {
+		return p.close(order, failure)
+	} else if !isForState(failure) {
+		return nil, failure
+	}
+	if errors.Is(failure, client.ErrBelowReserve) || errors.Is(failure, client.ErrNotOpened) || errors.Is(failure, client.ErrWrongKeys) {
+		if err := p.awaitOpeners(order); err != nil {
+			return nil, err
+		}
+	}
+	if order.hasExpired() {
+		return p.close(order, errExpired)
+	}
+	// A close that has to wait is paid when the account is topped up or unfrozen, or this replica's keys become right. That is just when
+	// the refusal may have ended. So the order is judged again between two proofs that a close need not wait.
+	count := int(p.closing.Add(1))
+	defer p.closing.Add(-1)
+	if err := p.wallet.CheckCloses(p.ctx, count); err != nil {
+		return nil, fmt.Errorf("%w, and %w", failure, err)
+	}
+	outcomes, failure := p.send([]Order{order}, func() {})
+	if !isForState(failure) {
+		return outcomes, failure
+	}
+	if err := p.wallet.CheckCloses(p.ctx, count); err != nil {
+		return nil, fmt.Errorf("%w, and %w", failure, err)
+	}
+	return p.close(order, failure)
+}
+
+// isOwnFault reports whether nothing that happens later could let the order be paid.
+func isOwnFault(failure error) bool {
+	return errors.Is(failure, errExpired) || errors.Is(failure, client.ErrInvalidPayment) || errors.Is(failure, client.ErrRefReused)
+}
+
+// isForState leaves out what other orders may or may not take.
+func isForState(failure error) bool {
+	return client.IsRefusal(failure) && !errors.Is(failure, client.ErrFundsInUse)
+}
+
+// awaitOpeners waits for the earlier orders that may open an order's receiver or change its keys, or until its time has passed.
+func (s *store) awaitOpeners(order Order) error {
+	for ; !order.hasExpired(); sleep(s.ctx, retryEvery) {
+		var waits bool
+		if err := s.account.query(s.ctx, "SELECT quillway_awaits_opener($1, $2)", []any{[]byte(order.Ref)}, []any{&waits}, nil); err != nil || !waits {
+			return err
+		}
+	}
+	return nil
+}
+
+// close waits a while for a close of the order's ref. Another replica's payment may win all the same.
+func (p *payer) close(order Order, refusal error) ([]client.Outcome, error) {
+	reason := client.ReasonRefused
+	if errors.Is(refusal, client.ErrInsufficientFunds) {
+		reason = client.ReasonNoFunds
+	} else if errors.Is(refusal, errExpired) {
+		reason = client.ReasonExpired
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, judgeAgainAfter)
+	defer cancel()
+	outcomes, err := p.wallet.CloseRefs(ctx, reason, order.Ref)
+	if err == nil && outcomes[0].Reason == reason {
+		outcomes[0].Reason += ": " + refusal.Error()
+	}
+	return outcomes, err
+}

@@ -1,0 +1,87 @@
+// A rejection is for good. So this closes an order's ref only for the order's own terms, for its expiry, or for a state of
+// the ledger that is proven while the close can be paid.
+
+import {
+  BelowReserveError,
+  FundsInUseError,
+  InsufficientFundsError,
+  InvalidPaymentError,
+  isRefusal,
+  NotOpenedError,
+  type RefOutcome,
+  RefReusedError,
+  type Wallet,
+  WrongKeysError,
+} from "@tallyport/quillway";
+
+import { type Database, RETRY_MS, sleep } from "./database.js";
+import { hasExpired, type Terms as Order } from "./terms.js";
+
+/** How long a payment or a close may be out before a new wallet judges its order, since the funds may have changed. */
+export const JUDGE_AGAIN_MS = 60_000;
+
+export class ExpiredError extends Error {
+  override message = "the order's time has passed";
+}
+
+/** Whether nothing that happens later could let the order be paid. */
+const isOwnFault = (failure: unknown): boolean =>
+  failure instanceof ExpiredError || failure instanceof InvalidPaymentError || failure instanceof RefReusedError;
+
+/** It leaves out what other orders may or may not take. */
+const isForState = (failure: unknown): boolean => isRefusal(failure) && !(failure instanceof FundsInUseError);
+
+/** Waits for the earlier orders that may open an order's receiver or change its keys, or until its time has passed. */
+export async function awaitOpeners(database: Database, order: Pick<Order, "ref" | "expiresAt">, signal: AbortSignal) {
+  const waits = () => database.query("SELECT WHERE quillway_awaits_opener($1, $2)", [Buffer.from(order.ref)]);
+  while (!hasExpired(order) && (await waits()).length > 0 && (await sleep(RETRY_MS, signal)));
+  signal.throwIfAborted();
+}
+
+export class Rejecter {
+  readonly #database: Database;
+  readonly #wallet: Wallet;
+  readonly #signal: AbortSignal;
+  /** The orders that are on their way to a rejection. */
+  #closing = 0;
+
+  constructor(database: Database, wallet: Wallet, signal: AbortSignal) {
+    [this.#database, this.#wallet, this.#signal] = [database, wallet, signal];
+  }
+
+  /** Takes the failure to send an order. Whatever it throws sets the order aside. */
+  async rejectIfLasting(order: Order, failure: Error, sendAgain: () => Promise<RefOutcome[]>): Promise<RefOutcome[]> {
+    if (isOwnFault(failure)) return this.#close(order, failure);
+    if (!isForState(failure)) throw failure;
+    if ([BelowReserveError, NotOpenedError, WrongKeysError].some((kind) => failure instanceof kind))
+      await awaitOpeners(this.#database, order, this.#signal);
+    if (hasExpired(order)) return this.#close(order, new ExpiredError());
+    // A close that has to wait is paid when the account is topped up or unfrozen, or this replica's keys become right. That
+    // is just when the refusal may have ended. So the order is judged again between two proofs that a close need not wait.
+    const count = ++this.#closing;
+    const checkCloses = () =>
+      this.#wallet.checkCloses(count, { signal: this.#signal }).catch((obstacle: Error) => {
+        if (isRefusal(obstacle))
+          obstacle.message = `${failure.message}, and no ref can be closed now: ${obstacle.message}`;
+        throw obstacle;
+      });
+    try {
+      await checkCloses();
+      return await sendAgain().catch(async (refusal: Error) => {
+        if (!isForState(refusal)) throw refusal;
+        await checkCloses();
+        return this.#close(order, refusal);
+      });
+    } finally {
+      this.#closing--;
+    }
+  }
+
+  /** Waits a while for a close of the order's ref. Another replica's payment may win all the same. */
+  async #close({ ref }: Order, refusal: Error): Promise<RefOutcome[]> {
+    const otherwise = refusal instanceof ExpiredError ? "expired" : "refused";
+    const reason = refusal instanceof InsufficientFundsError ? "insufficient_funds" : otherwise;
+    const outcomes = await this.#wallet.closeRefs(reason, [ref], { signal: this.#signal, timeoutMs: JUDGE_AGAIN_MS });
+    return outcomes.map((o) => (o.reason === reason ? { ...o, reason: `${reason}: ${refusal.message}` } : o));
+  }
+}

@@ -1,0 +1,60 @@
+package postgres_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/postgres"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// The payer is an opener, so it can admit. The queue treats freezes and unfreezes alike.
+func TestAnOrderWaitsForTheEarlierAdmissionsOfItsReceiverAndForNoOthers(t *testing.T) {
+	byRefs(t, func(p *paper, language string) {
+		p.SetSettings(func(s *ledger.Settings) { s.SetOpeners(0, []ledger.Key{dev(payer)}) })
+		pocket := &ledger.Pocket{Home: dev(payer), Payee: dev(shop), Takers: ledger.SoleKey(dev(shop))}
+		p.place([]postgres.Order{
+			{Ref: "stuck", Kind: ledger.Admit, To: dev(shop), Memo: []byte("in review")},
+			{Ref: "admission", Kind: ledger.Admit, To: dev(shop)},
+			order("payment", 5),
+			{Ref: "hold", Kind: ledger.Hold, Pocket: pocket, Amount: 9, HoldFor: time.Hour},
+			{Ref: "late", To: dev(shop), Amount: 100, ExpiresAt: time.Now().Add(-time.Second)},
+			{Ref: "another's", To: dev(3), Amount: 1},
+		})
+		p.startTwin(language, "REFUSES=in review")
+		p.await("SELECT count(*) >= 2 FROM quillway_orders WHERE status <> 'pending' AND ref IN ('late', 'another''s')")
+		require.Equal(p, "{pending,pending,pending,pending,rejected,confirmed}", must(p.text("SELECT array_agg(status ORDER BY position) FROM quillway_orders")))
+		require.Len(p, p.Sent(dev(payer)), 2)
+
+		p.startTwin(language)
+		p.await("SELECT count(*) = 5 FROM quillway_orders WHERE status = 'confirmed'")
+		heightOf := func(ref string) string { return "(SELECT height FROM quillway_orders WHERE ref = '" + ref + "')" }
+		require.Equal(p, "true", must(p.text(fmt.Sprintf("%s < %s AND %[2]s < least(%s, %s)", heightOf("stuck"), heightOf("admission"), heightOf("payment"), heightOf("hold")))))
+	})
+}
+
+func TestTheQueueGivesOneFreezeOrUnfreezeOfAnAccountAtATime(t *testing.T) {
+	p := onPaperUnder(t, ledger.NewestRuleVersion)
+	p.place([]postgres.Order{
+		{Ref: "a", Kind: ledger.Unfreeze, To: dev(shop)}, {Ref: "b", Kind: ledger.Freeze, To: dev(shop)}, {Ref: "c", Kind: ledger.Unfreeze, To: dev(shop)}, order("d", 1),
+		{Ref: "e", To: dev(3), Amount: 1}, {Ref: "f", Kind: ledger.Freeze, To: dev(3)},
+	})
+	const due = "SELECT string_agg(encode(ref, 'escape'), '') FROM quillway_accounts AS a, quillway_pending(chain || address, term, 0, 0, 0, '', 9)"
+	for _, want := range []string{"aef", "bef", "cef", "def"} {
+		require.Equal(t, want, must(p.text(due)))
+		p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed' WHERE ref = '" + want[:1] + "'")
+	}
+}
+
+func TestMoreOrdersThanAPayerHoldsCanBeSetAsideAndALaterOneIsPaid(t *testing.T) {
+	byRefs(t, func(p *paper, language string) {
+		to, count := dev(shop), map[string]int{"Go": 1 << 16, "TypeScript": 1 << 14}[language]
+		// Rows that cannot be read are set aside at the least cost.
+		p.exec(fmt.Sprintf(durably+`INSERT INTO quillway_orders (account, ref, receiver, amount, memo, origin)
+			SELECT id, n::text::bytea, '\x%x63', 1, '', 'refs' FROM quillway_accounts, generate_series(0, %d) AS n`, to[:], count))
+		p.startTwin(language).sends("later", 5, "confirmed")
+	})
+}
