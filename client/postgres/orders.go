@@ -181,16 +181,15 @@ func (a *Account) serve(ctx context.Context, waiters []*waiter) error {
 			continue
 		}
 		w.placed = o.position > 0 // or else it is in doubt, and waits to be placed again
-		// A restore may have let another order have the row of one that is paid. Only the chain can say whose the ref is.
-		if o.Status == client.Pending {
-			continue
-		}
-		if o.unreadable != nil || !o.isFor(w.Order) {
+		// A restore may have let another order have the row of one that is paid. So a row that a payer will decide refuses nobody yet.
+		if willBeDecided := o.Status == client.Pending && w.placed; !willBeDecided && (o.unreadable != nil || !o.isFor(w.Order)) {
 			err := fmt.Errorf("%w: %q was to %s, with the kind %s, amount %d and memo %q", client.ErrRefReused, o.Ref, o.To.Address(), o.Kind, o.Amount, o.Memo)
 			o.Result = Result{Status: client.Rejected, Reason: err.Error(), Err: err}
 		}
-		w.result <- o.Result
-		delete(a.waiters, w)
+		if o.Status != client.Pending {
+			w.result <- o.Result
+			delete(a.waiters, w)
+		}
 	}
 	return nil
 }

@@ -73,8 +73,8 @@ function describe(placed: Terms | Error): string {
 }
 
 function resultOf(row: OrderRow, { terms }: Waiter): Result {
-  // A restore may have let another order have the row of one that is paid. Only the chain can say whose the ref is.
-  if (row.status === "pending") return { status: row.status };
+  // A restore may have let another order have the row of one that is paid. So a row that a payer will decide refuses nobody yet.
+  if (row.status === "pending" && Number(row.position) > 0) return { status: row.status };
   const placed = tryTermsOf(row);
   if (placed instanceof Error || !isFor(placed, terms)) {
     const reason = `the ref "${terms.ref}" already names ${describe(placed)}`;
