@@ -181,8 +181,8 @@ func (a *Account) serve(ctx context.Context, waiters []*waiter) error {
 			continue
 		}
 		w.placed = o.position > 0 // or else it is in doubt, and waits to be placed again
-		// A restore may have let another order have the row of one that is paid. So a row that a payer will decide refuses nobody yet.
-		if willBeDecided := o.Status == client.Pending && w.placed; !willBeDecided && (o.unreadable != nil || !o.isFor(w.Order)) {
+		// A restore may have let another order have the row of one that is paid. So a row that the chain has yet to decide refuses nobody.
+		if awaitsChain := o.Status == client.Pending && o.isByRefs; !awaitsChain && (o.unreadable != nil || !o.isFor(w.Order)) {
 			err := fmt.Errorf("%w: %q was to %s, with the kind %s, amount %d and memo %q", client.ErrRefReused, o.Ref, o.To.Address(), o.Kind, o.Amount, o.Memo)
 			o.Result = Result{Status: client.Rejected, Reason: err.Error(), Err: err}
 		}
@@ -198,6 +198,7 @@ type placedOrder struct {
 	Order
 	Result
 	position   int64
+	isByRefs   bool  // it was placed under rule version 4
 	unreadable error // its terms are unknown
 }
 
@@ -215,8 +216,8 @@ func (a *Account) readRows(ctx context.Context, from string, args []any, each fu
 	var o placedOrder
 	var ref, receiver, reason []byte
 	var id string
-	into := []any{&ref, &o.position, &receiver, &o.Amount, &o.Memo, &o.EvenIfFrozen, &o.Status, &reason, &id, &o.Height}
-	return a.query(ctx, "SELECT ref, position, receiver, amount, memo, even_if_frozen, status, reason, transfer_id, height FROM "+from, args, into, func() (err error) {
+	into := []any{&ref, &o.position, &receiver, &o.Amount, &o.Memo, &o.EvenIfFrozen, &o.Status, &reason, &id, &o.Height, &o.isByRefs}
+	return a.query(ctx, "SELECT ref, position, receiver, amount, memo, even_if_frozen, status, reason, transfer_id, height, origin = 'refs' FROM "+from, args, into, func() (err error) {
 		if o.ID = (ledger.Hash{}); id != "" {
 			err = o.ID.UnmarshalText([]byte(id))
 		}

@@ -3,6 +3,9 @@ package postgres_test
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,6 +76,32 @@ func TestCreditsOfBlocksThatARefoundingGaveUpAreNamed(t *testing.T) {
 	p.exec(p.advice(err, "quillway_give_up_blocks"))
 	_, err = postgres.Open(p.ctx, p.pool, p.client, dev(shop))
 	require.ErrorContains(t, err, "quillway_carry_over")
+}
+
+func TestAReplicaThatBeginsTheBookAfterAnotherHasCarriedItOverSpoilsNothing(t *testing.T) {
+	byRefs(t, func(p *paper, language string) {
+		p.payOnce("wage", 50)
+		p.refound(p.Seal())
+		p.carryOverWhole(p.adviceOfOpen("quillway_carry_over"))
+		asked, isCarried := make(chan struct{}), make(chan struct{})
+		ask := sync.OnceFunc(func() { close(asked) })
+		late := p.startTwinAt(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/opening") {
+				ask()
+				select {
+				case <-isCarried:
+				case <-r.Context().Done():
+				}
+			}
+			p.ServeHTTP(w, r)
+		}), language)
+		late.orders <- "first 1\n"
+		<-asked
+		p.payOnce("second", 1)
+		close(isCarried)
+		require.Equal(p, "first confirmed", late.answer())
+		late.sends("third", 1, "confirmed")
+	})
 }
 
 func TestTheBookTakesAndGivesAnyNumberOfEntriesAndPassesNoneThatItHasLost(t *testing.T) {

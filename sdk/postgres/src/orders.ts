@@ -38,6 +38,7 @@ export interface OrderRow {
   transfer_id: string;
   height: string;
   even_if_frozen: "t" | "f";
+  origin: string;
 }
 
 export const termsOf = (row: OrderRow): Terms => ({
@@ -73,8 +74,8 @@ function describe(placed: Terms | Error): string {
 }
 
 function resultOf(row: OrderRow, { terms }: Waiter): Result {
-  // A restore may have let another order have the row of one that is paid. So a row that a payer will decide refuses nobody yet.
-  if (row.status === "pending" && Number(row.position) > 0) return { status: row.status };
+  // A restore may have let another order have the row of one that is paid. So a row that the chain has yet to decide refuses nobody.
+  if (row.status === "pending" && row.origin === "refs") return { status: row.status };
   const placed = tryTermsOf(row);
   if (placed instanceof Error || !isFor(placed, terms)) {
     const reason = `the ref "${terms.ref}" already names ${describe(placed)}`;
