@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/frames"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/pool"
 	"github.com/tallyport/quillway/internal/standing"
@@ -218,6 +219,9 @@ func TestASignerThatNoListedGatewayReachesDoesNotCountAsReady(t *testing.T) {
 		}
 		require.True(t, isReady(c.signers[2], tip.Signers))
 		require.False(t, isReady(shut, tip.Signers), "it counts as ready")
+		reply, err := asker.network.Call(t.Context(), shut.key(), []byte{frames.CallReach}, 1)
+		require.NoError(t, err)
+		require.Equal(t, []byte{1}, reply, "which is how an earlier release asks")
 		require.True(t, isReady(shut, nil), "a change of settings leaves it no worse off")
 		c.gateway.stop()
 		c.until("a dead gateway holds no change up", func() bool { return isReady(shut, tip.Signers) })
