@@ -52,6 +52,7 @@ type Outcome struct {
 	Receipt *Receipt
 
 	mayBeAnchored bool // during a call: a gateway says so, or an earlier call signed it
+	isUnprovable  bool // during a call: a gateway says that it is rejected, and the client may not read the proof
 	mayHideRef    bool // during a call: the question is about its payment, for which an earlier release's store may have a ref
 }
 

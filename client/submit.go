@@ -36,7 +36,16 @@ func (c *Client) Submit(ctx context.Context, transfers []ledger.Transfer, option
 		return nil, err
 	}
 	return c.pursue(ctx, transfers, options.Wait, func(all []*Outcome) {
-		c.decideAll(ctx, time.Now(), all, options, watch{stuck: func(context.Context, []*Outcome) {}})
+		ctx, giveUp := context.WithCancel(ctx)
+		defer giveUp()
+		denials := 0
+		c.decideAll(ctx, time.Now(), all, options, watch{stuck: func(_ context.Context, pending []*Outcome) {
+			if slices.ContainsFunc(pending, func(o *Outcome) bool { return !o.isUnprovable }) {
+				denials = 0
+			} else if denials++; denials >= len(c.config.Gateways) { // each has had its chance to take them
+				giveUp()
+			}
+		}})
 		for _, o := range all { // unlike a wallet, it cannot know that a transfer is new
 			o.mayBeAnchored = true
 		}
@@ -253,7 +262,7 @@ func (c *Client) decide(ctx context.Context, batch, unsent []*Outcome, a answer,
 	codes := map[*Outcome]string{}
 	for i, result := range a.results {
 		o := batch[i]
-		o.mayBeAnchored = Status(result.Status).Reached(Anchored)
+		o.mayBeAnchored, o.isUnprovable = Status(result.Status).Reached(Anchored), false
 		switch status := Status(result.Status); {
 		case a.receipts[o.ID] != nil:
 			o.confirm(a.receipts[o.ID])
@@ -285,7 +294,13 @@ func (c *Client) decide(ctx context.Context, batch, unsent []*Outcome, a answer,
 	}
 	for sender, claimed := range senders {
 		if w.disputed == nil {
-			explain(claimed, c.proveRejected(ctx, sender, claimed))
+			err := c.proveRejected(ctx, sender, claimed)
+			explain(claimed, err)
+			for _, o := range pendingOf(claimed) {
+				if o.isUnprovable = isDenied(err) && codes[o] != ""; o.isUnprovable {
+					o.Reason += ReasonNeedsPass
+				}
+			}
 			continue
 		}
 		said := make([]string, len(claimed))
@@ -296,6 +311,9 @@ func (c *Client) decide(ctx context.Context, batch, unsent []*Outcome, a answer,
 	}
 	joinLegs(batch)
 }
+
+// ReasonNeedsPass ends the Reason of a transfer that Submit has left pending, since on a private network it could never prove it rejected.
+const ReasonNeedsPass = "; the proof needs a pass or key of its sender"
 
 // explain gives an error as the reason for those still pending, unless they have a better one.
 func explain(outcomes []*Outcome, err error) {

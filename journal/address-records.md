@@ -37,7 +37,7 @@ The old search began only after 30 s, and had no way through any of these scenes
 
 ## Limits
 
-- A thief with a node's key can sign the highest sequence, and so pin a false address. Such a key must be replaced anyway.
+- A thief with a node's key could sign the highest sequence, and so pin a false address. [That is fixed](bugs/bug-e266838b-K17.md).
 - If two movers each hold a record of the other from a clock that was ahead, and no member that both reach holds either, neither learns that it must sign a higher one.
 - If every member moves at the same moment, nobody has anybody to tell. Each node then needs one common member under `peers`.
 - A listed name that no longer resolves counts as private, since a lost region takes its private DNS along. Whoever controls that name could point it anywhere as it is.

@@ -313,3 +313,13 @@ func TestARefundThatLosesItsNumberTakesTheNext(t *testing.T) {
 	}
 	require.Len(t, o.Sent(ledger.KeyOf(ledger.DevKey(0))), 2)
 }
+
+func TestARefundThatWaitsForAnUnsentOneSaysHowToGoOn(t *testing.T) {
+	o := newOffice(t)
+	refund := "refund " + o.deposit(50) + " 5 --ref "
+	o.lose(func(lossy *office) error { return lossy.run(refund + "cup") })
+	err := o.run(refund + "saucer")
+	require.ErrorContains(t, err, "one at a time")
+	require.NoError(t, o.run(strings.Split(strings.Split(err.Error(), "`quillway ")[1], "`")[0]))
+	require.NoError(t, o.run(refund+"saucer"))
+}

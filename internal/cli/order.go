@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -362,6 +363,9 @@ It needs no key. An order is confirmed at most once, so running this again is sa
 			}
 			tracked.end(outcomes[0], wait)
 			tellOfPockets(ctx, cmd, c, outcomes)
+			if o := outcomes[0]; o.Status == client.Pending && strings.HasSuffix(o.Reason, client.ReasonNeedsPass) {
+				return exitError{fmt.Errorf("the gateways say that it can never be confirmed; to prove that, run this again with --as KEY or --pass FILE for %s", t.From().Address()), exitUndecided}
+			}
 			if o := outcomes[0]; o.Status == client.Pending && aboutFee.MatchString(o.Reason) {
 				if len(outcomes) > 1 {
 					return exitError{errors.New("the least fee has changed; run this again until it is rejected, and then write a new exchange"), exitUndecided}

@@ -17,7 +17,7 @@ func TestOnAPrivateNetworkOnlyAnAccountsKeysSeeThemAndAnyoneSponsorsAChange(t *t
 	phone.quillway(0, "keys new phone")
 	drawer.quillway(0, "keys new cold")
 	account, spender, master := firm.address("dev:30"), phone.address("phone"), drawer.address("cold")
-	firm.quillway(0, "rekey dev:30 --spender "+spender+" --new-master "+master)
+	firm.quillway(0, "rekey dev:30 --leave-exposed --spender "+spender+" --new-master "+master)
 
 	shown := firm.quillway(0, "rekey show "+account+" "+spender+" "+master)
 	require.Contains(t, shown, "generation 1")
@@ -50,4 +50,15 @@ func TestOnAPrivateNetworkOnlyAnAccountsKeysSeeThemAndAnyoneSponsorsAChange(t *t
 	require.NoError(t, err)
 	_, err = c.NewWallet(ledger.DevKey(23), nil).Send(t.Context(), client.Payment{Kind: ledger.Rekey, Approval: approval}, client.Options{})
 	require.ErrorIs(t, err, client.ErrWrongKeys)
+}
+
+func TestWithNoPassAnOvertakenOrderSaysWhatItsProofNeeds(t *testing.T) {
+	t.Parallel()
+	s := withMoney(t, func(o *devnet.Options) { o.Private = true })
+	s.quillway(0, "send dev:21 5USD --from dev:30 --order order.json")
+	s.answersYes("order sign order.json --key dev:30 --out signed.json")
+	s.quillway(0, "send dev:22 5USD --from dev:30")
+	clerk, submit := newShell(t, s.network), "order submit --even-if-frozen --timeout 1h "+s.dir+"/signed.json"
+	require.Contains(t, clerk.quillway(exitUndecided, submit), "--as KEY")
+	clerk.quillway(exitRejected, submit+" --as dev:30")
 }

@@ -20,6 +20,7 @@ type rekeyFlags struct {
 	sendFlags
 	spender, master, newMaster string
 	keepMaster, again          bool
+	leaveExposed               bool
 }
 
 func newRekeyCommand() *cobra.Command {
@@ -36,6 +37,8 @@ earlier spender can send nothing, and all that it signed before is ended for goo
 A KEY is a key or policy of yours, or the address of a key that is on another machine.
 The account's balance, refs, history and any freeze stay as they are. Each currency's
 account is changed by itself. Afterwards, "quillway keys link" gives it a name.
+If the replaced keys would keep such an account, or a pocket that is open, the command
+names those and signs nothing, unless you add --leave-exposed.
 
 The master's keys sign here, unless you give --order. The account pays the fee, which
 includes a reserve for each record that the change adds. If a thief may empty it, or the
@@ -60,6 +63,7 @@ docs/keys.md is the guide.
 	flags.BoolVar(&f.keepMaster, "keep-master", false, "leave the keys that are being replaced as the master")
 	flags.StringVar(&f.master, "master", "", "the `key` or policy that approves this change (default: whichever of yours it is)")
 	flags.BoolVar(&f.again, "again", false, "make the change even if those are the present keys, to end all that they have signed")
+	flags.BoolVar(&f.leaveExposed, "leave-exposed", false, "go on though the replaced keys keep an account in another currency, or an open pocket")
 	flags.StringVar(&f.order, "order", "", "sign nothing, but write this `file` for the master's keys to sign")
 	_ = command.MarkFlagRequired("spender") // it exists
 	command.MarkFlagsMutuallyExclusive("new-master", "keep-master")
@@ -125,6 +129,11 @@ func (f *rekeyFlags) rekey(ctx context.Context, cmd *cobra.Command, c *client.Cl
 		return fmt.Errorf("%w, with --new-master, or if those keys are safe add --keep-master", err)
 	} else if err != nil {
 		return err
+	}
+	if !f.leaveExposed {
+		if err := refuseExposed(ctx, cmd, c, named, keys, order); err != nil {
+			return err
+		}
 	}
 	if f.order != "" {
 		if err := writeDocument(f.order, encodeOrder(order)); errors.Is(err, fs.ErrExist) {

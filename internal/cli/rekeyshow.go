@@ -119,24 +119,32 @@ func findSponsored(ctx context.Context, c *client.Client, sponsor ledger.Key, ch
 	if keys, err := c.Keys(ctx, change.Account); err != nil || !keys.Hidden || keys.Generation != change.Generation {
 		return 0
 	}
+	if last := lastRekey(ctx, c, sponsor, change.Account); last != nil && reflect.DeepEqual(last.Transfer.Approval().Change(), change) {
+		return last.Height
+	}
+	return 0
+}
+
+// lastRekey returns the receipt of the newest change of an account's keys that a party's history has, or nil if none can be read.
+func lastRekey(ctx context.Context, c *client.Client, party, account ledger.Key) *client.Receipt {
 	for q := (client.HistoryQuery{Limit: 1000}); ; {
-		page, err := c.History(ctx, sponsor, q)
+		page, err := c.History(ctx, party, q)
 		if err != nil {
-			return 0
+			return nil
 		}
 		for _, entry := range page.Transfers {
 			var id ledger.Hash
-			if entry.Kind != ledger.Rekey.String() || entry.To != change.Account.String() || id.UnmarshalText([]byte(entry.ID)) != nil {
+			if entry.Kind != ledger.Rekey.String() || entry.To != account.String() || id.UnmarshalText([]byte(entry.ID)) != nil {
 				continue
 			}
 			receipt, err := c.Receipt(ctx, id, "")
-			if err != nil || receipt.Transfer.Kind() != ledger.Rekey || !reflect.DeepEqual(receipt.Transfer.Approval().Change(), change) {
-				return 0
+			if err != nil || receipt.Transfer.Kind() != ledger.Rekey || receipt.Transfer.To() != account {
+				return nil
 			}
-			return receipt.Height
+			return receipt
 		}
 		if q.Cursor = page.Next; q.Cursor == "" {
-			return 0
+			return nil
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ func TestNoChangeOfKeysLeavesTheReplacedOnesAsMasterUnasked(t *testing.T) {
 	t.Parallel()
 	s := withMoney(t, func(*devnet.Options) {})
 	account := s.address("dev:30")
-	s.quillway(0, "rekey dev:30 --spender dev:31 --new-master dev:31")
+	s.quillway(0, "rekey dev:30 --spender dev:31 --new-master dev:31 --leave-exposed")
 	require.Contains(s, s.quillway(1, "rekey "+account+" --spender dev:32 --master dev:31"), "--keep-master")
 	require.Contains(s, s.quillway(1, "rekey "+account+" --spender dev:32 --master dev:31 --order change.json"), "--keep-master")
 	s.quillway(0, "rekey "+account+" --spender dev:32 --master dev:31 --keep-master")
@@ -39,7 +40,7 @@ func TestNoChangeOfKeysLeavesTheReplacedOnesAsMasterUnasked(t *testing.T) {
 func TestOnAPrivateNetworkAChangeOfKeysIsSeenAnchoredAndItsLinkReads(t *testing.T) {
 	t.Parallel()
 	s := withMoney(t, func(o *devnet.Options) { o.Private, o.BaseInterval = true, time.Second })
-	require.Contains(s, s.quillway(0, "rekey dev:30 --wait anchored --timeout 2m --spender "+s.address("dev:31")+" --new-master "+s.address("dev:32")), "in block")
+	require.Contains(s, s.quillway(0, "rekey dev:30 --leave-exposed --wait anchored --timeout 2m --spender "+s.address("dev:31")+" --new-master "+s.address("dev:32")), "in block")
 	s.quillway(0, "keys link me "+s.address("dev:30")+" --spender dev:31")
 	s.quillway(0, "balance "+s.address("dev:30")+" --as me --as dev:31") // the link has no address in pesos
 }
@@ -77,4 +78,33 @@ func TestWithOpenersAnUnopenedAccountCostsOnlyItsOwnRowOrHold(t *testing.T) {
 	s.quillway(0, "freeze dev:9 --from freezer --order freeze.json")
 	s.answersYes("order sign freeze.json --key dev:104 --out signed.json")
 	require.Contains(s, s.expect(0, s.command(s.Context(), "sh", "-ec", "quillway order submit signed.json 2>&1")), "NOT FROZEN")
+}
+
+func TestAChangeOfKeysNamesWhatTheReplacedOnesWouldKeep(t *testing.T) {
+	t.Parallel()
+	for _, isPrivate := range []bool{false, true} {
+		s := withMoney(t, func(o *devnet.Options) { o.Private = isPrivate })
+		s.quillway(0, "keys policy agent --needed 2 dev:30 dev:51")
+		s.quillway(0, "pocket hold dev:51 5USD --for 1h --from dev:30 --takers agent")
+		s.quillway(0, "pocket hold dev:52 5USD --for 1h --from dev:30 --takers dev:52")
+		pocket, safe := s.quillway(0, "pocket address dev:30 dev:51 --takers agent"), s.quillway(0, "pocket address dev:30 dev:52 --takers dev:52")
+		dollars, pesos := s.address("dev:30"), ledger.DevPesos(30).Address().Address()
+
+		const change = " --spender dev:31 --new-master dev:32"
+		for _, flags := range []string{"", " --order change.json"} {
+			refusal := s.quillway(1, "rekey dev:30"+change+flags)
+			require.Contains(t, refusal, pesos)
+			require.Contains(t, refusal, strings.TrimSpace(pocket))
+			require.NotContains(t, refusal, strings.TrimSpace(safe))
+		}
+		require.Contains(t, s.quillway(1, "rekey dev:30@MXN"+change), dollars)
+		s.quillway(0, "rekey dev:30 --leave-exposed"+change)
+		s.quillway(0, "rekey dev:30@MXN"+change)
+
+		t.Log("A later change finds the spender that it replaces in the history.")
+		s.quillway(0, "keys link me "+dollars+" "+pesos+" --spender dev:31")
+		s.quillway(0, "pocket hold dev:53 5USD --for 1h --from me --takers dev:31 --key dev:31")
+		refusal := s.quillway(1, "rekey "+dollars+" --spender dev:33 --master dev:32")
+		require.Contains(t, refusal, strings.TrimSpace(s.quillway(0, "pocket address me dev:53 --takers dev:31")))
+	}
 }

@@ -209,6 +209,9 @@ func (p *payer) draftRefund(ctx context.Context, id ledger.Hash, amounts []strin
 		return refund, nil
 	} else if closed, isClosed := book.refs().CloseOf(name); isClosed && name != "" {
 		return refund, fmt.Errorf("the name %q was cancelled on %s, so nothing more is paid under it. Nothing was sent. To pay anew, give a new --ref", name, formatTime(closed.Time))
+	} else if signed != nil && err == nil {
+		return refund, fmt.Errorf("another refund of this payment, of %s, was signed here and is not confirmed yet, and a payment's refunds go one at a time. "+
+			"Nothing was sent. Run that refund's command again, or end it with `quillway cancel %s`", p.shown().format(signed.Amount()), signed.ID(p.client.Genesis().ChainID()))
 	}
 	return refund, cmp.Or(err, p.refuseNotedCancel(name))
 }

@@ -326,12 +326,29 @@ func (req *request) refuseStranger(t ledger.Transfer) *api.Problem {
 	switch err := read.CheckSender(t, read(t.From())); {
 	case errors.Is(err, ledger.ErrKeysAhead):
 		return errMayLackBlocks
+	case errors.Is(err, ledger.ErrKeysChanged) && !couldOnceSign(read, t):
+		return api.NewProblem(api.CodeWrongKeys, ledger.ErrWrongKeys.Error())
 	case errors.Is(err, ledger.ErrKeysChanged):
 		return api.NewProblem(api.CodeKeysChanged, err.Error())
 	case err != nil:
 		return api.NewProblem(api.CodeWrongKeys, err.Error())
 	}
 	return nil
+}
+
+// couldOnceSign reports whether a transfer of an earlier generation is signed under a policy that has been its sender's. Anyone can
+// sign one under a policy of their own, and whether that must wait for a search would tell them which nonces and refs are used.
+func couldOnceSign(read ledger.State, t ledger.Transfer) bool {
+	from, generation := t.From(), t.Generation()
+	if generation == 0 || !read(ledger.SpenderRecordOf(from, generation, t.Policy())).Empty() {
+		return true
+	}
+	for since := range generation + 1 {
+		if t.Kind() == ledger.Rekey && read.CheckMaster(from, ledger.Keys{MasterSince: since}, t.Policy()) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 type payableInput struct {

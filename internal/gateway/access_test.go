@@ -264,3 +264,26 @@ func TestAPassIsJudgedAgainAfterItsReadHasWaited(t *testing.T) {
 		require.Contains(t, []string{api.CodeNeedsPass, api.CodeBehind}, read().Code)
 	}
 }
+
+// Only a used nonce needs a search, so a stranger must get one answer whether or not the gateway can search.
+func TestAStrangerWhoNamesEarlierKeysLearnsOfNoNonce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, private)
+	s := w.open()
+	w.seal(w.pay(alice, bob, 0))
+	w.seal(w.rekeyAlice(1, nobody))
+	w.seal(w.rekeyAlice(2, alice))
+	under := func(dev, nonce uint64) ledger.Transfer {
+		signed, err := ledger.Payment{To: key(bob), Amount: 10, Fee: 1, Nonce: nonce, Generation: 1}.SignAs(w.genesis.ChainID(), key(alice), sole(dev), ledger.DevKey(dev))
+		require.NoError(t, err)
+		return signed
+	}
+	require.Equal(t, api.CodeKeysChanged, s.settle().send(under(nobody, 1), "").Code)
+	s.cutOff()
+	s.baseStuck.Store(true)
+	w.anchor(1)
+	s.catchUp()
+	for nonce := range uint64(2) {
+		require.Equal(t, api.CodeWrongKeys, s.impatient().send(under(employer, nonce), "").Code)
+	}
+}

@@ -99,9 +99,13 @@ func (b *AddressBook) find(key ledger.Key) *addressRecord {
 	return b.records[key]
 }
 
+// highestSequence rises with the clock, so that no record is the last word: whatever a thief has signed with a node's key, the node can
+// soon sign a higher one. It is far above any clock's time.
+func highestSequence() uint64 { return 1<<62 + uint64(max(time.Now().UnixMilli(), 0)) }
+
 // add keeps a record if it is genuine and the newest.
 func (b *AddressBook) add(r addressRecord) {
-	if !r.supersedes(b.find(r.key)) || !r.key.Verify(r.message(b.chainID), r.signature) {
+	if r.sequence > highestSequence() || !r.supersedes(b.find(r.key)) || !r.key.Verify(r.message(b.chainID), r.signature) {
 		return
 	}
 	b.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"slices"
@@ -365,4 +366,15 @@ func TestAPeerGetsFewSignaturesChecked(t *testing.T) {
 		_, err := a.askAddresses(b, request)
 		require.ErrorIs(t, err, ErrRefused)
 	})
+}
+
+func TestAThiefsRecordIsNeverTheLastWord(t *testing.T) {
+	for _, sequence := range []func() uint64{highestSequence, func() uint64 { return math.MaxUint64 }} {
+		inWorld(t, 2, func(t *testing.T, w *world) {
+			stayed := w.stay(0, remembering(signedRecord(1, sequence(), "198.51.100.4:7")))
+			w.start(1, "198.51.100.1:7")
+			time.Sleep(foundWithin)
+			require.Equal(t, "198.51.100.1:7", stayed.addressOf(1))
+		})
+	}
 }

@@ -60,8 +60,12 @@ func (b Books) Write(out io.Writer) error {
 	for number, c := range currencies {
 		_, _ = w.WriteString(totals[number].notes(number, c))
 	}
+	_, _ = w.WriteString(noteOfPockets(b.admittedPockets()))
 	_, _ = w.WriteString(noteOfSettings(keptSettings(b.Settings, b.Genesis)))
 	_, _ = w.WriteString(header)
+	for pocket := range b.admittedPockets() {
+		_, _ = w.WriteString(PocketMark + pocket.Address() + "\n")
+	}
 	// Frozen accounts come first. One may be empty, and no total would show that a cut had taken it off the end.
 	for r := range rows {
 		if r.state != "" {
@@ -116,6 +120,19 @@ func (b Books) rows(currencies int) iter.Seq[row] {
 		}
 		if strays := gains[ledger.NetworkAccount]; strays > 0 && !feesListed {
 			yield(row{key: ledger.NetworkAccount, amount: strays})
+		}
+	}
+}
+
+// admittedPockets yields those that only an opener can open again.
+func (b Books) admittedPockets() iter.Seq[ledger.Key] {
+	openers := b.Settings.Openers()
+	return func(yield func(ledger.Key) bool) {
+		for position := uint64(0); len(openers) > 0 && position < b.Accounts.Len(); position++ {
+			key, account := b.Accounts.At(position)
+			if key.IsPocket() && !account.Frozen && len(openers.Of(key.Currency())) > 0 && !yield(key) {
+				return
+			}
 		}
 	}
 }

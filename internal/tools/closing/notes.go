@@ -3,6 +3,7 @@ package closing
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"regexp"
 	"strings"
 
@@ -43,6 +44,21 @@ func (t *total) notes(number int, c ledger.Currency) string {
 		text += fmt.Sprintf("#   Frozen pockets hold %s. The founders must move that money to other rows.\n", c.Format(t.inFrozenPockets))
 	}
 	return text
+}
+
+// PocketMark begins a note that has a pocket's address. Those come after the header, since they may be many.
+const PocketMark = "# pocket "
+
+func noteOfPockets(pockets iter.Seq[ledger.Key]) string {
+	count := 0
+	for range pockets {
+		count++
+	}
+	if count == 0 {
+		return ""
+	}
+	return fmt.Sprintf("# A network cannot open with a pocket. So once the new one runs an opener must admit %d again:\n"+
+		"#   sed -n 's/^%s//p' THIS_FILE > pockets.csv && quillway admit --csv pockets.csv\n", count, PocketMark)
 }
 
 // Notes returns what the head of a file that Write made says about its rows.

@@ -223,3 +223,24 @@ func TestOnlyANetworkThatNamesAnEarlierChainOpensWithNonces(t *testing.T) {
 		require.Equal(t, c.opens, state.CheckOpening(genesis) == nil, "%+v", c)
 	}
 }
+
+func TestTheLastBalancesListEveryPocketThatOnlyAnOpenerCanOpenAgain(t *testing.T) {
+	home := ledger.IdleAccount(0)
+	pocket := func(currency, number uint8) ledger.Key { return ledgertest.NewPurse(currency, number).Address() }
+	admitted, used := pocket(ledger.DevUSD, 0), pocket(ledger.DevUSD, 1)
+	old := &ledger.Settings{RuleVersion: ledger.NewestRuleVersion}
+	old.SetCurrencies(ledger.Currencies{{Code: "USD", Decimals: 2, Supply: 530}, {Code: "MXN", Decimals: 2}})
+	old.SetOpeners(ledger.DevUSD, []ledger.Key{home})
+	file := entries{
+		{home, ledger.Account{Balance: 500, Nonce: 3}},
+		{admitted, ledger.Account{Opened: true}},
+		{used, ledger.Account{Balance: 30, Deadline: 9}},
+		{ledger.HomeRecordOf(used), ledger.Account{Nonce: 1}},
+		{pocket(ledger.DevMXN, 0), ledger.Account{Nonce: 1, Deadline: 9}},
+	}.lastBalances(t, old, 0)
+	require.Contains(t, closing.Notes([]byte(file)), "must admit 2 again")
+	require.Equal(t, []string{"# pocket " + admitted.Address(), "# pocket " + used.Address()}, regexp.MustCompile(`(?m)^# pocket .*$`).FindAllString(file, -1))
+	opened, err := refound(t, file, []string{"USD,decimals=2,min-fee=0,reserve=0", "MXN,decimals=2,min-fee=0,reserve=0"})
+	require.NoError(t, err)
+	require.Equal(t, entries{{home, ledger.Account{Balance: 530, Nonce: 3}}}, opened)
+}

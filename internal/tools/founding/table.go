@@ -128,6 +128,7 @@ func (t *table) read(ctx context.Context, text io.Reader, progress func(offset i
 	if err != nil {
 		return err
 	}
+	reader.ExpectNotes(closing.PocketMark)
 	if t.isFounded {
 		reader.SkipAllMarked()
 	}

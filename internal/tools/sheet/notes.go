@@ -23,14 +23,15 @@ var laterAddress = regexp.MustCompile(`[,;\t][\s\p{Zs}"]*` + addressLike.String(
 
 // A noteEraser passes text on a line at a time, with spaces in the place of each note, so that lines and offsets stay true.
 type noteEraser struct {
-	text    *bufio.Reader
-	rest    []byte // of the present line
-	line    int
-	unended bool // the present line's end has not been seen
-	inRow   bool // a row has begun, so a further line is inside its quotes
-	inNote  bool
-	anyMark bool  // see SkipAllMarked
-	erased  []int // the lines of the notes that hold an address
+	text     *bufio.Reader
+	rest     []byte // of the present line
+	line     int
+	unended  bool // the present line's end has not been seen
+	inRow    bool // a row has begun, so a further line is inside its quotes
+	inNote   bool
+	anyMark  bool   // see SkipAllMarked
+	sureMark []byte // see ExpectNotes
+	erased   []int  // the lines of the notes that hold an address
 	// textIsFirst says that the header puts a column of free text first, so that a row could begin with # and a space.
 	textIsFirst bool
 	mayBeRow    int // the line of the first note that could be such a row, until the reader has judged it
@@ -65,7 +66,7 @@ func (e *noteEraser) beginLine() {
 	if e.inNote && bytes.ContainsRune(bytes.TrimSpace(e.rest), '\r') {
 		e.inNote = false // rows may follow it, in a file whose line ends are refused
 	}
-	if e.inNote && addressLike.Match(e.rest) {
+	if e.inNote && addressLike.Match(e.rest) && (e.sureMark == nil || !bytes.HasPrefix(e.rest, e.sureMark)) {
 		e.erased = append(e.erased, e.line)
 		if e.textIsFirst && e.mayBeRow == 0 && laterAddress.Match(e.rest) {
 			e.mayBeRow = e.line
@@ -76,6 +77,9 @@ func (e *noteEraser) beginLine() {
 
 // SkipAllMarked makes a note of every line that begins with #. It is for a caller that would notice any missing row.
 func (r *Reader) SkipAllMarked() { r.notes.anyMark = true }
+
+// ExpectNotes says that a program writes notes which begin so, and have an address. They are no rows that somebody has set aside.
+func (r *Reader) ExpectNotes(beginning string) { r.notes.sureMark = []byte(beginning) }
 
 // checkNotes judges the notes that were passed since the last row. Under memo,address the line "# 4471,ADDRESS" may be the row
 // of case number 4471, or a row that somebody has set aside.
