@@ -457,13 +457,22 @@ describe("a firm", { timeout: 3 * PATIENCE_MS }, () => {
 
   it("counts a payment's life from where the chain should be, if the block that it is shown is old", async (t) => {
     // A gateway that shows an old block cannot prove that it is the newest.
-    const unproving = inFront(devnet, ({ url }) => (url.pathname === "/v1/present" ? Response.error() : undefined));
+    const unproving = inFront(devnet, async ({ url, forward }) => {
+      if (url.pathname === "/v1/present") return Response.error();
+      const reply = await forward();
+      const headers = new Headers(reply.headers);
+      headers.set("Date", new Date().toUTCString()); // its clock agrees with the device's, so it is the block that is old
+      return new Response(reply.body, { status: reply.status, headers });
+    });
     const [wallet, lateBlocks] = [inPesos(PrivateKey.dev(8), unproving), 10_000];
     t.mock.timers.enable({ apis: ["Date"], now: Date.now() + lateBlocks * genesis.file.block_interval_ms });
     const { transfer, height } = await paid(
       wallet.send({ to: pesos.issuer!, amount: 1n, fee: pesos.minFee, evenIfFrozen: true }),
     );
     assert.ok(transfer.validUntil > height! + lateBlocks);
+    const fast = inPesos(PrivateKey.dev(8), devnet.connect());
+    const exact = await paid(fast.send({ to: pesos.issuer!, amount: 1n, fee: pesos.minFee, evenIfFrozen: true }));
+    assert.ok(exact.transfer.validUntil < exact.height! + lateBlocks, "a fast clock alone stretches nothing");
     const unchecked = wallet.send({ to: pesos.issuer!, amount: 1n, fee: pesos.minFee }, { timeoutMs: 5000 });
     await assert.rejects(unchecked, "an old proof cannot show that the receiver is free");
   });
