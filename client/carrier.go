@@ -228,7 +228,7 @@ func (c *carrier) explainWait(reason string) string {
 	case once.ForFee:
 		return fmt.Sprintf("closing its ref takes a fee of %s, which is above the limit, or with no limit the payment's own fee; cancel it, or allow that much", c.currency.Format(c.currency.MinFee))
 	case once.ForOld:
-		return "a transfer was signed for it by an earlier release or on the earlier network, and no gateway gives the blocks that show what became of that"
+		return "a transfer was signed for it by an earlier release, on the earlier network or before a hole in history, and no gateway gives the blocks that show what became of that"
 	}
 	return "it waits for the account's first transfer with a ref"
 }

@@ -296,7 +296,7 @@ func (w *Wallet) consultBook(ctx context.Context, orders []*order) error {
 	var named, old []*order
 	closed := map[*order]Entry{}
 	for _, o := range orders {
-		switch e, isUsed := o.decidingEntry(o.candidates(found[o.ref])); {
+		switch e, isUsed := o.decidingEntry(found[o.ref]); {
 		case isUsed && o.publishes:
 			w.noteUse(o, use{Entry: e})
 		case isUsed && o.old != nil && rejects(e.Transfer): // by a machine that may not have known of this one's payment
@@ -331,15 +331,6 @@ func (w *Wallet) consultBook(ctx context.Context, orders []*order) error {
 		w.noteClear(o, *book)
 	}
 	return nil
-}
-
-// candidates are those of the book's entries for the order's ref that can decide it. A payment says more than any close. What is to
-// be published is decided only by what this network shows.
-func (o *order) candidates(entries []Entry) []Entry {
-	hasPayment := slices.ContainsFunc(entries, func(e Entry) bool { return !e.Transfer.IsClose() })
-	return slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool {
-		return o.publishes && !e.isOnThisChain() || !o.publishes && hasPayment && e.Transfer.IsClose()
-	})
 }
 
 // isOnThisChain reports whether the entry's block shows its ref to any wallet.

@@ -58,9 +58,10 @@ func (o *order) isCoveredBy(book once.Checkpoint) bool {
 	return book.Height >= o.Clear.Height && book.Unread <= o.Clear.Nonce
 }
 
-// decidingEntry picks among the book's entries for the order's ref. An old payment says more than the close that published it.
+// decidingEntry picks among the book's entries for the order's ref. A payment says more than any close. What is to be published is
+// decided only by what this network shows.
 func (o *order) decidingEntry(entries []Entry) (Entry, bool) {
-	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.Transfer.HasRef() == o.publishes }); i >= 0 {
+	if i := slices.IndexFunc(entries, func(e Entry) bool { return o.publishes && e.isOnThisChain() || !o.publishes && !e.Transfer.IsClose() }); i >= 0 {
 		return entries[i], true
 	} else if len(entries) == 0 || o.publishes {
 		return Entry{}, false

@@ -31,7 +31,8 @@ const stillStop = "this store's paid refs are published, but other wallets still
 // While an old payment has no known ref, it publishes only the paid refs, and ends with an *UnnamedError. In hadNoRef, give the ids of
 // those that were made for none, such as co-signed orders. If one did pay a ref, any wallet would pay that again.
 //
-// The store must be able to list its refs, with a ByRef method like FileStore's.
+// The store must be able to list its refs, with a ByRef method like FileStore's. If it also has a method
+// `RejectedRefs() ([]string, error)`, those are closed too, though nothing was signed for them.
 func (w *Wallet) Publish(ctx context.Context, hadNoRef ...ledger.Hash) (closed int, _ error) {
 	if _, canList := w.store.(listingStore); !canList {
 		return 0, errCannotList
@@ -115,12 +116,28 @@ func (w *Wallet) oldVerdicts(ctx context.Context) (map[ledger.Ref]string, *once.
 			memos[e.Ref] = cmp.Or(memos[e.Ref], string(e.Transfer.Memo()), once.Cancelled)
 		}
 	}
+	rejected, unlisted := w.rejectedRefs()
+	for _, text := range rejected {
+		ref := ledger.NamedRef(w.key, text)
+		memos[ref] = cmp.Or(memos[ref], once.Refused)
+	}
 	for _, e := range entries {
 		if e.isOnThisChain() {
 			delete(memos, e.Ref)
 		}
 	}
-	return memos, book, err
+	return memos, book, errors.Join(err, unlisted)
+}
+
+// rejectedRefs returns those of the orders that a store has rejected below rule version 4, if it keeps orders.
+func (w *Wallet) rejectedRefs() ([]string, error) {
+	store, lists := w.store.(interface{ RejectedRefs() ([]string, error) })
+	if !lists {
+		return nil, nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return store.RejectedRefs()
 }
 
 // behindClose is the client's, with the book to fall back on.

@@ -81,7 +81,7 @@ func (w *Wallet) NewRefund(ctx context.Context, id ledger.Hash, amount uint64, n
 	var nameless ledger.Hash
 	for number, left := 1, receipt.Transfer.Amount(); ; number++ {
 		refund.Ref, refund.Amount = fmt.Sprintf("refund/%s/%d", id, number), cmp.Or(amount, left)
-		earlier, err := w.client.winner(ctx, w.key, ledger.NamedRef(w.key, refund.Ref), decision.ProveAbsent)
+		earlier, err := w.userOf(ctx, ledger.NamedRef(w.key, refund.Ref))
 		switch {
 		case err != nil:
 			return Payment{}, err
@@ -112,6 +112,21 @@ func (w *Wallet) NewRefund(ctx context.Context, id ledger.Hash, amount uint64, n
 			rejected = refund
 		}
 	}
+}
+
+// userOf returns the transfer that has used a ref, or nil if neither the book nor a gateway shows one. That proves nothing, and need not:
+// Send finds a number that was wrongly taken for free. So a hole in history is no reason to wait.
+func (w *Wallet) userOf(ctx context.Context, ref ledger.Ref) (*Entry, error) {
+	if _, entries, err := w.findInBook(ctx, []ledger.Ref{ref}); err != nil {
+		return nil, err
+	} else if len(entries) > 0 {
+		return &entries[0], nil
+	}
+	receipt, err := w.client.winner(ctx, w.key, ref, decision.Search)
+	if receipt == nil {
+		return nil, err
+	}
+	return new(entryOf(receipt)), nil
 }
 
 // refundNameIn returns the hash of a refund's name as a close has it, or nothing for any other memo.

@@ -1,12 +1,16 @@
 package client_test
 
 import (
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -78,5 +82,24 @@ func TestALinksPaymentEndsWithTheLinkHoweverLateItIsSent(t *testing.T) {
 		if paid := r.pays(r.wallet(r.honest), payment); r.hasRefs() {
 			require.EqualValues(r, link.Expires.UnixMilli(), paid.Transfer.DeadlineMillis())
 		}
+	})
+}
+
+func TestAHoleInHistoryStopsNoRefund(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		id := r.deposit(100)
+		wallet := r.empty(r.Gateway(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+			isForRef := strings.Contains(request.URL.Path, "/refs/")
+			if problem := api.NewProblem(api.CodeUnavailable, "lost"); isForRef {
+				problem.Hole = &api.Hole{FirstHeight: 1, LastHeight: 1, Lost: true}
+				clienttest.Reply(w, problem)
+			}
+			return isForRef
+		}))
+		for _, name := range []string{"cup", "saucer", "cup", "pot"} {
+			r.pays(wallet, r.refund(wallet, id, name))
+		}
+		_, err := wallet.NewRefund(r.minute(), id, 30, "lid")
+		require.ErrorIs(r, err, client.ErrRefundTooLarge, "the book has the three that no gateway shows")
 	})
 }

@@ -92,6 +92,27 @@ func (s lentStore) Find(ref string) (ledger.Transfer, error) {
 	return nil, s.account.exec(s.ctx, "SELECT quillway_check_undecided($1, $2)", []byte(ref))
 }
 
+// ByRef is for Publish. It has no way to fail, so a failure ends the term, and with it whatever the wallet reads next.
+func (s lentStore) ByRef() map[string]ledger.Transfer {
+	const sql = "SELECT name AS ref, transfer FROM quillway_transfers, unnest(ARRAY[ref, alias]) AS name " +
+		"WHERE account = (SELECT quillway_in_term($1, $2, $3, $4)) AND name IS NOT NULL"
+	found, err := s.readByRef(sql)
+	_ = s.fail(err)
+	return found
+}
+
+// RejectedRefs is for Publish. An order that was refused below rule version 4 is only a row.
+func (s lentStore) RejectedRefs() (refs []string, _ error) {
+	const sql = "SELECT name AS ref FROM quillway_orders, unnest(ARRAY[ref, alias]) AS name " +
+		"WHERE account = (SELECT quillway_in_term($1, $2, $3, $4)) AND name IS NOT NULL AND status = 'rejected' AND origin <> 'refs'"
+	var ref []byte
+	err := s.account.query(s.ctx, sql, s.inTerm(), []any{&ref}, func() error {
+		refs = append(refs, string(ref))
+		return nil
+	})
+	return refs, err
+}
+
 func (a *Account) withSharedStore(ctx context.Context, work func(sharedStore) error) error {
 	s := a.newStore(ctx)
 	defer s.end(nil)
@@ -129,9 +150,13 @@ func (s *store) Find(ref string) (ledger.Transfer, error) {
 }
 
 func (s *store) findAll(refs []string) (map[string]ledger.Transfer, error) {
+	return s.readByRef("SELECT * FROM quillway_find_transfers($1, $2, $3, $4, $5)", asBytes(refs))
+}
+
+func (s *store) readByRef(sql string, args ...any) (map[string]ledger.Transfer, error) {
 	var ref, data []byte
 	found := map[string]ledger.Transfer{}
-	return found, s.account.query(s.ctx, "SELECT * FROM quillway_find_transfers($1, $2, $3, $4, $5)", s.inTerm(asBytes(refs)), []any{&ref, &data}, func() (err error) {
+	return found, s.account.query(s.ctx, sql, s.inTerm(args...), []any{&ref, &data}, func() (err error) {
 		found[string(ref)], err = ledger.ParseTransfer(data)
 		return err
 	})

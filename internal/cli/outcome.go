@@ -174,7 +174,7 @@ func verdict(goal client.Status, outcomes ...client.Outcome) (err error) {
 		case waitsForReconciling(o):
 			return errMayBePaid
 		case strings.Contains(o.Reason, "on the earlier network"):
-			return exitError{errors.New("nothing shows whether it was paid before; list a gateway with history, or after a refounding see `quillway reconcile`"), exitUndecided}
+			return exitError{errors.New("nothing shows whether it was paid before; list a gateway with history, or after a refounding or a hole see `quillway reconcile`"), exitUndecided}
 		case !o.Status.Reached(goal) && aboutFee.MatchString(o.Reason):
 			return exitError{errors.New("a fee is too low for now; run the same command again, with --max-fee to raise it, which pays nothing twice"), exitUndecided}
 		case !o.Status.Reached(goal):

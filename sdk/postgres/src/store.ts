@@ -74,9 +74,13 @@ export abstract class TermStore {
     return (this.known.has(ref) ? this.known : await this.#findAll([ref])).get(ref);
   }
 
-  async #findAll(refs: string[]): Promise<Map<string, Transfer>> {
+  #findAll(refs: string[]): Promise<Map<string, Transfer>> {
     const sql = "SELECT * FROM quillway_find_transfers($1, $2, $3, $4, $5)";
-    const rows = await this.read<{ ref: Buffer; transfer: Buffer }>(sql, [refs.map((ref) => Buffer.from(ref))]);
+    return this.readByRef(sql, [refs.map((ref) => Buffer.from(ref))]);
+  }
+
+  protected async readByRef(sql: string, values: unknown[]): Promise<Map<string, Transfer>> {
+    const rows = await this.read<{ ref: Buffer; transfer: Buffer }>(sql, values);
     return new Map(rows.map(({ ref, transfer }) => [ref.toString(), parse(transfer)]));
   }
 
@@ -137,6 +141,22 @@ export class SharedStore extends TermStore implements Store {
     if (this.isLent && !transfer)
       await this.database.query("SELECT quillway_check_undecided($1, $2)", [Buffer.from(ref)]);
     return transfer;
+  }
+
+  /** Is for `publish`. A replica's own wallet has none, or each cancel would read the whole table. */
+  get byRef(): Store["byRef"] {
+    const sql =
+      "SELECT name AS ref, transfer FROM quillway_transfers, unnest(ARRAY[ref, alias]) AS name " +
+      "WHERE account = (SELECT quillway_in_term($1, $2, $3, $4)) AND name IS NOT NULL";
+    return this.isLent ? () => this.readByRef(sql, []) : undefined;
+  }
+
+  /** Is for `publish`. An order that was refused below rule version 4 is only a row. */
+  async rejectedRefs(): Promise<string[]> {
+    const sql =
+      "SELECT name AS ref FROM quillway_orders, unnest(ARRAY[ref, alias]) AS name " +
+      "WHERE account = (SELECT quillway_in_term($1, $2, $3, $4)) AND name IS NOT NULL AND status = 'rejected' AND origin <> 'refs'";
+    return (await this.read<{ ref: Buffer }>(sql, [])).map(({ ref }) => ref.toString());
   }
 
   async save(): Promise<void> {

@@ -51,20 +51,24 @@ function remember(drafted: Map<string, string | undefined>, { ref, memo }: Payme
 }
 
 export async function newRefund(
-  { prover, store, address: from }: Payer,
+  payer: Payer,
   drafted: Map<string, string | undefined>,
   id: string,
   { amount, name = "" }: RefundTerms,
   signal: AbortSignal,
 ): Promise<Payment> {
   demand(amount === undefined || (typeof amount === "bigint" && amount > 0n), "the amount must be a bigint above 0");
+  const { prover, store, address: from } = payer;
   const { transfer } = await prover.receipt(id, {}, signal);
   const [to, memo] = [payerOf(transfer, from), concat(MARK, fromHex(id), sha256(utf8(name)).subarray(0, NAME_BYTES))];
   let rejected: Payment | undefined; // an earlier release may have paid it all the same, under a later number
   let nameless: string | undefined;
   for (let [number, left] = [1, transfer.amount]; ; number++) {
     const refund = { ref: `refund/${id}/${number}`, to, amount: amount ?? left, memo };
-    const winner = await winnerOf(prover, from, namedRef(from, refund.ref), "absent", signal);
+    // `send` finds a number that was wrongly taken for free, so a hole in history is no reason to wait.
+    const ref = namedRef(from, refund.ref);
+    const winner =
+      (await payer.findInBook([ref], signal)).entries[0] ?? (await winnerOf(prover, from, ref, "search", signal));
     if (!winner) {
       if (rejected) return rejected;
       if (left === 0n || refund.amount > left) throw new RefundTooLargeError(left);

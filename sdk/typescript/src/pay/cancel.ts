@@ -61,7 +61,7 @@ export async function closeAll(engine: Engine, transfers: Transfer[], signal: Ab
     else refless.push(outcomes[i]!);
   }
   const needsOpening = transfers.some((t) => !t.isExact && !isNamed(t.ref) && !vouchesForClaim(payer, t));
-  const opening = needsOpening ? await engine.keeper.opening(account, signal) : ORIGIN;
+  const opening = needsOpening ? await engine.explainer.opening(account, signal) : ORIGIN;
   const orderFor = (i: number) =>
     texts[i] ? engine.orders.create(texts[i]) : orderOf(payer, transfers[i]!, opening, account);
   await closeRefsOf(

@@ -64,16 +64,11 @@ export class Bookkeeper {
     if (signal.aborted && !isDone()) throw unanswered("the book has not been brought up to date");
   }
 
-  /** See `Explainer.opening`. */
-  opening(account: LastProven, signal: AbortSignal): Promise<Checkpoint> {
-    return this.#explainer.opening(account, signal);
-  }
-
   /** Gives the book its first checkpoint on this network. */
   async #begin(account: LastProven, signal: AbortSignal): Promise<void> {
     const { prover, book } = this.#payer;
     const { earlierChain } = prover.genesis.settings;
-    const opening = await this.opening(account, signal);
+    const opening = await this.#explainer.opening(account, signal);
     const { newest: last } = await book.find([], signal);
     if (last?.chainId === prover.genesis.chainId) return; // another machine has begun it meanwhile
     if (earlierChain && last?.chainId === earlierChain.chainId) {

@@ -7,7 +7,7 @@ import { type Checkpoint, ORIGIN } from "../once/book.js";
 import { settledMemo, unexplained, within } from "../once/explain.js";
 import { PAID_EARLIER } from "../once/order.js";
 import { INSTEAD_OF } from "../payer.js";
-import { isNamed, NO_REF } from "../ref.js";
+import { isNamed, namedRef, NO_REF } from "../ref.js";
 import { closeMemo, predatesRefs } from "../span.js";
 import { mayHaveRef, type Transfer } from "../transfer.js";
 import { paidEarlier } from "../use.js";
@@ -113,6 +113,10 @@ async function oldVerdicts(engine: Engine, signal: AbortSignal): Promise<Map<str
   const entries = await transfersFrom(payer.book, 0, signal);
   for (const { ref, id, transfer } of entries.filter((e) => isNamed(e.ref) && !isOnThisChain(e)))
     memos.set(ref, transfer.isClose ? memos.get(ref) || closeMemo(transfer) || "cancelled" : paidMemo(id));
+  for (const text of (await payer.inTurn(async () => payer.store.rejectedRefs?.())) ?? []) {
+    const ref = namedRef(payer.address, text);
+    if (!memos.has(ref)) memos.set(ref, "refused");
+  }
   for (const { ref } of entries.filter(isOnThisChain)) memos.delete(ref);
   return memos;
 }
