@@ -128,8 +128,8 @@ func hasPast(o *order) bool { return o.Naming != once.Unnamed || o.isClear }
 
 // lags reports whether an order needs the book brought up to date before it is signed. The caller holds w.mu.
 func (a *admission) lags(o *order) bool {
-	if o.Naming != once.Named {
-		return false
+	if o.Naming != once.Named { // a minted claim that has lapsed would be signed in vain, and a hole would then leave its ref in doubt
+		return o.Naming == once.Minted && a.account.Nonce != o.Clear.Nonce && a.account.Height > o.Clear.Height+uint64(a.settings.RefWindow().Blocks)
 	}
 	trial := o.Order
 	return !o.isClear || trial.Next(a.view()).Do == once.Follow

@@ -214,6 +214,12 @@ func (f *reconcileFlags) reconcile(ctx context.Context, cmd *cobra.Command, p *p
 	if err := f.notePayouts(p); err != nil {
 		return err
 	}
+	if behind.InHole { // what was never paid when a person said so may have been paid since, in this hole
+		if err := p.folder.ForgetNeverPaid(); err != nil {
+			return err
+		}
+		p.guarded.neverPaid = p.folder.NeverPaid()
+	}
 	if err := p.Reconcile(ctx, behind, paid); err != nil {
 		return err
 	}

@@ -1,25 +1,34 @@
 package cli
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/ledger"
 )
 
 // refoundUnheard moves to a new network as if this machine had never heard what the old one paid.
 func (o *office) refoundUnheard() {
+	o.loseBook()
+	o.moveTo(o.Refound(o.Seal()))
+}
+
+func (o *office) loseBook() {
 	for _, suffix := range []string{"*.book", "*.checkpoint"} {
 		files, _ := filepath.Glob(filepath.Join(os.Getenv("QUILLWAY_HOME"), "chains", "*", suffix))
 		for _, file := range files {
 			require.NoError(o, os.Remove(file))
 		}
 	}
-	o.moveTo(o.Refound(o.Seal()))
 }
 
 func TestAPersonDecidesTheRowsThatWereSignedAsTheirNetworkDied(t *testing.T) {
@@ -78,4 +87,36 @@ func TestWhatOneNetworkNeverPaidIsInDoubtAgainAfterTheNextRefounding(t *testing.
 	require.NoError(t, o.run("reconcile --was-paid rest"))
 	require.NoError(t, o.pay("ANN,5,inv-1\n", ""))
 	o.annHas(5)
+}
+
+// loseHistory loses the book, and moves to a gateway that has given up all blocks so far.
+func (o *office) loseHistory() {
+	o.loseBook()
+	last := o.Seal()
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		from, _ := strconv.ParseUint(r.URL.Query().Get("from_height"), 10, 64)
+		if !strings.HasSuffix(r.URL.Path, "/receipts") || from > last {
+			o.ServeHTTP(w, r)
+			return
+		}
+		problem := api.NewProblem(api.CodeUnavailable, "lost")
+		problem.Hole = &api.Hole{FirstHeight: 1, LastHeight: last, Lost: true}
+		clienttest.Reply(w, problem)
+	}))
+	o.Cleanup(gateway.Close)
+	o.flags = " --from dev:0 --gateways " + gateway.URL + " --genesis " + o.Genesis.ChainID().String()
+}
+
+func TestWhatOneHoleNeverPaidIsInDoubtAgainAfterTheNext(t *testing.T) {
+	o := newOffice(t)
+	o.strand("ANN,5,inv-1\n", "")
+	require.NoError(t, o.run("send "+ledger.Key{2}.Address()+" 1 --ref other"))
+	for accept, word := range []string{"--never-paid", "--was-paid"} {
+		o.loseHistory()
+		require.NoError(t, o.run("reconcile --accept "+strconv.Itoa(accept)))
+		require.Contains(t, o.said.String(), `"inv-1"`)
+		require.NoError(t, o.run("reconcile "+word+" rest"))
+		require.NoError(t, o.pay("ANN,5,inv-1\n", ""))
+		o.annHas(5)
+	}
 }

@@ -6,6 +6,6 @@ A model that tested e266838b and wrote none of the code found it, as phones-7.
 
 **Cause.** Its span could never be whole, and it never fell back on the book.
 
-**Fix.** At a hole it becomes an ordinary name, which stops until the hole is accepted and is then paid.
+**Fix.** At a hole it becomes an ordinary name, which stops until the hole is accepted and is then paid. The first try still signed it with its lapsed claim, so the command line's record then held it in doubt. Now such a claim is followed before it is signed.
 
 **Test.** TestAMintedRefThatIsOlderThanAHoleIsPaidOnceThatIsAccepted.

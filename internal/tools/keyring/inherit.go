@@ -70,6 +70,9 @@ func (a Account) NeverPaid() Roster {
 	return Roster{Refs: r.Refs}
 }
 
+// ForgetNeverPaid durably empties what NeverPaid returns.
+func (a Account) ForgetNeverPaid() error { return Roster{}.saveWith(a.neverPaidPath()) }
+
 // NoteNeverPaid durably adds to what NeverPaid returns.
 func (a Account) NoteNeverPaid(refs ...string) error {
 	return a.NeverPaid().saveWith(a.neverPaidPath(), refs...)

@@ -365,6 +365,25 @@ describe("a wallet under rule version 4", { concurrency: 4 }, () => {
     assert.deepEqual([read.filter((from) => from <= height), await books(to)], [[], [12n, 0]]);
   });
 
+  promise("pays a new ref that is older than a hole once that is accepted, and refunds past it", async (me, to) => {
+    const payment = { ref: await machine(me).newRef(patient), to, amount: 10n };
+    const hidden = await machine(me).send({ to: me.address, amount: 1n }, patient);
+    await passWindow();
+    const hole = { first_height: 1, last_height: hidden.height!, lost: true };
+    const holed: Trick = ({ url }) =>
+      url.pathname.includes("/refs/") ||
+      (url.pathname.endsWith("/receipts") && Number(url.searchParams.get("from_height")) <= hole.last_height)
+        ? Response.json({ code: "unavailable", detail: "lost", retry: true, hole }, { status: 503 })
+        : undefined;
+    const wallet = through(devnet, holed).wallet(me);
+    const behind = await wallet.send(payment, patient).catch((error) => error);
+    assert.equal(behind.inHole, true);
+    await wallet.reconcile(behind, [], patient);
+    assert.equal(fate(await wallet.send(payment, patient)), "paid");
+    const sale = await machine(PrivateKey.dev(99)).send({ to: me.address, amount: 7n }, patient);
+    assert.equal(fate(await wallet.send(await wallet.newRefund(sale.id, patient), patient)), "paid");
+  });
+
   /** The first gateway is so far that its first answer comes only after a post. */
   function farThenNear() {
     const [posts, reads] = [[] as [string, Transfer][], [] as string[]];

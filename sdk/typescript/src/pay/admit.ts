@@ -13,6 +13,7 @@ import { MAX_KEPT_RECEIPTS } from "../submit.js";
 import { BelowReserveError, expiryOf, leastFee, NotOpenedError, ReceiverFrozenError, spanOf } from "../terms.js";
 import { needsAmount } from "../transfer.js";
 import { setDependentsApart } from "./bulks.js";
+import { windowBlocksOf } from "../ref.js";
 import type { Engine } from "./engine.js";
 import { type OpenOrder } from "./orders.js";
 
@@ -61,8 +62,13 @@ export class Admission {
     for (const o of this.#fresh()) if (o.payment && !o.old && !hasPast(o)) checkNew(payer.sender.account, o.payment);
     await payer.fromProof(signal, async (remembered) => {
       const [{ account }, view] = [payer, orders.view(false)];
+      // A minted claim that has lapsed would be signed in vain, and a hole would then be no error.
+      const hasLapsed = ({ naming, clear }: OpenOrder["state"]) =>
+        naming === "minted" &&
+        account.nonce !== clear.nonce &&
+        account.height > clear.height + windowBlocksOf(payer.settings);
       const lags = ({ state, isClear }: OpenOrder) =>
-        state.naming === "named" && (!isClear || state.peek(view).do === "follow");
+        state.naming === "named" ? !isClear || state.peek(view).do === "follow" : hasLapsed(state);
       await keeper.follow(this.#fresh().filter(lags), account, signal);
       try {
         return await this.#checkAndAccept(account, remembered, signal);
