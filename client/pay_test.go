@@ -714,9 +714,13 @@ func TestAMintedRefIsNotClearedByAShortSpan(t *testing.T) {
 	withRefs(t, func(r *rig) {
 		payment := order(must(r.empty().NewRef(r.minute())), 5)
 		first := r.pays(r.empty(), payment)
+		unaware := r.empty(r.Gateway(hiding(first.Height))) // that the claim lapses, so it signs before it reads
+		require.NoError(r, unaware.Prepare(r.minute()))
 		r.turnWindow()
 		payment.Expires = time.Hour // or it would sign the very same bytes
-		require.Equal(r, client.Pending, r.send(r.empty(r.Gateway(hiding(first.Height))), payment).Status)
+		for _, wallet := range []*client.Wallet{unaware, r.empty(r.Gateway(hiding(first.Height)))} {
+			require.Equal(r, client.Pending, r.send(wallet, payment).Status)
+		}
 		require.EqualValues(r, 5, r.received())
 	})
 }
