@@ -247,9 +247,8 @@ func TestCheckTradePassesNoExchangeWhileItHasOverFifteenBlocksLeft(t *testing.T)
 		legs, c := r.legs(), r.connect(r.honest)
 		a, b := legs[0].Payment(), legs[1].Payment()
 		a.ValidUntil, b.ValidUntil = a.ValidUntil+3, b.ValidUntil+3
-		if r.hasRefs() { // on paper, three blocks take as long as an exchange has
-			a.DeadlineMillis += 4000
-			b.DeadlineMillis = a.DeadlineMillis
+		for i := range time.Duration(3) { // left to itself, the paper network would take as long over them as an exchange has
+			defer time.AfterFunc((i+1)*r.Genesis.BlockInterval(), func() { r.Seal() }).Stop()
 		}
 		require.NoError(r, c.CheckTrade(r.minute(), must(ledger.NewTrade(r.Genesis.ChainID(), a, b)), 0))
 		require.LessOrEqual(r, a.ValidUntil-must(c.Account(r.minute(), ana.Address())).Height, uint64(client.TradeBlocks))
