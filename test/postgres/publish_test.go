@@ -17,10 +17,14 @@ func TestOnceReplicasHavePublishedAnyMachineKnowsTheirOrders(t *testing.T) {
 		w.sends("wage", 50, "confirmed")
 		w.kill()
 		p.switchToRefs()
-		require.NoError(p, p.open(payer).WithStore(p.ctx, func(ctx context.Context, store client.Store) error {
-			_, err := p.wallet(store).Publish(ctx)
-			return err
-		}))
+		if language == "Go" {
+			require.NoError(p, p.open(payer).WithStore(p.ctx, func(ctx context.Context, store client.Store) error {
+				_, err := p.wallet(store).Publish(ctx)
+				return err
+			}))
+		} else {
+			p.startTwin(language, "PUBLISHES=1").sends("wage", 50, "confirmed")
+		}
 
 		orders := []client.Payment{{Ref: "wage", To: dev(shop), Amount: 50, Memo: []byte("wage")}, {Ref: "refused", To: dev(shop), Amount: 1}}
 		outcomes := must(p.wallet(nil).SendAll(p.ctx, orders, client.Options{}))

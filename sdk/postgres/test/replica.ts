@@ -45,6 +45,7 @@ if (process.env.RECONCILES)
       await wallet.reconcile(behind, paid);
     })
     .catch(log);
+if (process.env.PUBLISHES) await payer.withStore((store) => client.wallet(key, store).publish());
 if (!KEYLESS) void payer.pay((store) => client.wallet(SIGN_MS || REFUSES ? keyService : key, store)); // if it throws, the process ends
 
 for (const account of process.env.ALSO_PAYS?.split(" ") ?? []) {

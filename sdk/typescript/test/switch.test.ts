@@ -184,6 +184,8 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
       const storeless = () => devnet.connect().wallet(me, Object.assign(new LastingStore(), { book }));
       await assert.rejects(storeless().send(rent, patient), StoreBehindError);
       await assert.rejects(office.publish(patient), new RegExp(coffee.id));
+      await office.publish({ ...patient, hadNoRef: [coffee.id] });
+      assert.deepEqual([fate(await storeless().send(rent, patient)), await balanceOf(to)], ["paid", 6n]);
     };
   },
 

@@ -24,7 +24,7 @@ import { carryOut } from "./send.js";
 
 const paidMemo = (id: string) => PAID_EARLIER + String.fromCharCode(...fromHex(id));
 
-export async function publish(engine: Engine, signal: AbortSignal, hadNoRef: string[] = []): Promise<number> {
+export async function publish(engine: Engine, hadNoRef: string[], signal: AbortSignal): Promise<number> {
   const { payer } = engine;
   demand(payer.store.byRef, "the store cannot list its refs");
   demand(!payer.sharesKey, "a wallet that shares its key cannot know that its store has every ref");
