@@ -180,7 +180,7 @@ func (w *Wallet) takeOutcomeOfRef(o *Outcome, ofRef Outcome, closing *order) {
 	w.mu.Unlock()
 	if !ofRef.Paid() {
 		o.Status, o.Reason, o.Rival = ofRef.Status, ofRef.Reason, ofRef.Rival
-		if q.refUser != nil && closesAnother(q.refUser.Transfer, q.memo) {
+		if q.refUser != nil && ClosesAnother(q.refUser.Transfer, q.memo) {
 			q.settle()
 		}
 	} else if q.settle(); o.Paid() {

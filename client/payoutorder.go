@@ -91,15 +91,15 @@ func (w *Wallet) findUnpaid(ctx context.Context, orders []*order) (unpaid unpaid
 	return unpaid, account, nil
 }
 
-// surelyOnePart is fewer rows than fill a part, whatever their memos.
-const surelyOnePart = 400
+// SurelyOnePart is fewer rows than fill a part, whatever their memos.
+const SurelyOnePart = 400
 
 // openersFirst moves to the front each row that may open its receiver for a smaller one. Only a payout's first part is sure to be
 // confirmed before the others, and a small row that came too early would be skipped. The caller holds w.mu.
 func (w *Wallet) openersFirst(rows []ledger.Row) []ledger.Row {
 	rules, isAwaited := w.openingRules(), map[ledger.Key]bool{}
 	opens := func(row ledger.Row) bool { return rules.opensAnyone(Payment{To: row.To, Amount: row.Amount}) }
-	for i := 0; len(rows) > surelyOnePart && i < len(rows); i++ {
+	for i := 0; len(rows) > SurelyOnePart && i < len(rows); i++ {
 		if !opens(rows[i]) {
 			isAwaited[rows[i].To] = true
 		}

@@ -145,8 +145,8 @@ func splitClose(memo []byte) (reason, refund string) {
 	return reason, refund
 }
 
-// closesAnother reports whether a transfer is the close of another refund than the one with this memo, and so has only taken its number.
-func closesAnother(t ledger.Transfer, memo []byte) bool {
+// ClosesAnother reports whether a transfer is the close of another refund than the one with this memo, and so has only taken its number.
+func ClosesAnother(t ledger.Transfer, memo []byte) bool {
 	if t == nil || !t.IsClose() {
 		return false
 	}

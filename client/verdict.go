@@ -58,7 +58,7 @@ func (q *inquiry) settle() {
 	if user != nil {
 		e.RefUser = new(user.judgedBy(q.hasTerms))
 		e.RefUser.IsItself = user.ID == q.ID
-		e.RefUser.IsClose = e.RefUser.IsClose && !closesAnother(user.Transfer, q.memo)
+		e.RefUser.IsClose = e.RefUser.IsClose && !ClosesAnother(user.Transfer, q.memo)
 	} else if user = q.nonceUser; user != nil {
 		t := user.Transfer
 		e.NonceUser = &once.Use{

@@ -34,6 +34,8 @@ On a devnet with 2 s blocks, one run each:
 | 1,000 | 2.0 s | 4.1 s |
 | 5,000 | 1.9 s | 12.0 s |
 
+A draft that e266838b wrote may now be refused: one with over about 900 rows that have no refs and share receivers (rows-8). Drafting only a part of the file would leave rows unpaid behind an exit status of 0. Putting just each receiver's first row in the first part would need other machines to know that an order is unfinished, and still not hold a payroll of 3,000 people with two rows each. So such a file needs a `ref` column.
+
 For 200,000 receivers with a row each, on four cores that the devnet shared, three runs took 5.1, 4.8 and 3.6 s before, and 5.7, 4.1 and 5.7 s now. The first version read the whole book to run a paid file again, which took 5.0 and 6.7 s against 3.7 and 3.2 s. A finished file now leaves a mark, and takes 3.1 to 4.9 s against 3.4 to 3.8 s.
 
 **Not covered:** an earlier release that runs at the same time on another machine, or whose rows are pending there.

@@ -12,7 +12,7 @@ Exit status 0 means that all which this machine has ordered under the name is pr
 |---|---|---|
 | An unknown name, on a network with several currencies | Demand `NAME@CODE`, or close it in each | Each. A demand would break every script that cancels a name ahead of time |
 | A currency in which the key has never been paid | Fail, or note the name on this machine | The note, and say so. Failing would stop every firm that holds only one currency |
-| An order that has not begun | Close each row, or use up its nonce | The nonce, which the name's close takes anyway. `--all` closes the rows too, since it closes no name |
+| An order that has not begun | Close each row, or use up its nonce | The nonce, which the name's close takes anyway. At first `--all` closed the rows too, which made a postponed invoice unpayable |
 | An order that has begun, on a machine that did not draft it | | It fails, and says where to cancel it |
 
 ## The cost

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -99,6 +98,8 @@ func (f *cancelFlags) cancel(ctx context.Context, cmd *cobra.Command, c *client.
 			more, err = f.cancelEach(ctx, c, rest, slices.Concat(accounts, rest), args)
 			done = append(done, more...)
 		}
+	} else if err == nil && f.ref != "" && !f.separateRefs {
+		err = f.noteInOtherCurrencies(ctx, c, f.inCurrencies(named, known, known.known), accounts)
 	}
 	if earlier, ok := errors.AsType[*client.EarlierOpenError](err); ok {
 		return fmt.Errorf("%w. With --all it cancels every one.%s", err, listPayments(c, earlier.Transfers, accounts[len(done)].shown()))
@@ -166,6 +167,19 @@ func (f *cancelFlags) otherCurrencies(known currencies, named source, but []sour
 	return slices.DeleteFunc(f.inCurrencies(named, known, list), func(a source) bool {
 		return slices.ContainsFunc(but, func(b source) bool { return a.address == b.address })
 	}), err
+}
+
+// noteInOtherCurrencies has this machine refuse a single payment's ref from the key's other accounts. To close it there too would cost
+// a fee in each, and a till's cancellation would fail whenever one of them could not pay that.
+func (f *cancelFlags) noteInOtherCurrencies(ctx context.Context, c *client.Client, all, done []source) error {
+	ring, err := keyring.Default()
+	for _, account := range all {
+		if err == nil && !slices.ContainsFunc(done, func(s source) bool { return s.address == account.address }) {
+			folder := ring.Account(c.Genesis().ChainID(), account.address)
+			err = folder.Alone(context.WithoutCancel(ctx), func() error { return folder.NoteCancelled(f.ref) })
+		}
+	}
+	return err
 }
 
 // cancelEach cancels from some accounts, which are among all those of this command.
@@ -274,40 +288,6 @@ func (f *cancelFlags) tellOfName(cmd *cobra.Command, d cancellation) {
 	}
 }
 
-// cancelAll ends the payments that are signed, the rows that are planned, and the orders for co-signers.
-func (p *payer) cancelAll(ctx context.Context, d *cancellation) error {
-	open, err := p.openPayments(ctx)
-	if err != nil {
-		return err
-	}
-	planned, unread := readPlanned(p.folder)
-	orders, err := p.openOrders(ctx, func(keyring.OrderNote) bool { return true })
-	if d.unstopped = errors.Join(unread, err); unread == nil && p.folder.Drafted().Partial {
-		d.unstopped = errors.Join(err, fmt.Errorf("%s.drafted is damaged, so an order that has begun may yet be paid; see each to its end, and remove that file", p.folder))
-	}
-	if d.outcomes, err = p.CancelAll(ctx, open); err != nil {
-		return err
-	} else if err := p.closeUnused(ctx, d, slices.Sorted(maps.Keys(planned))); err != nil {
-		return err
-	}
-	return p.endOrders(ctx, d, orders, true)
-}
-
-// closeUnused closes those of some refs that this machine has not signed, and that the book lacks.
-func (p *payer) closeUnused(ctx context.Context, d *cancellation, refs []string) error {
-	refs = slices.DeleteFunc(refs, func(ref string) bool {
-		signed, _ := p.store.Find(ref) // it never fails
-		_, isUsed := p.book.refs().Use(ref)
-		return signed != nil || isUsed
-	})
-	if len(refs) == 0 || p.book == nil {
-		return nil
-	}
-	closed, err := p.CloseRefs(ctx, client.ReasonCancelled, refs...)
-	d.outcomes = append(d.outcomes, closed...)
-	return err
-}
-
 // hasNumber reports whether a transfer is a refund's, or that of a payout's row with no ref of its own.
 func (p *payer) hasNumber(t ledger.Transfer) bool {
 	for ref, signed := range p.store.ByRef() {
@@ -334,7 +314,7 @@ func (p *payer) cancelByID(ctx context.Context, d *cancellation, id string) erro
 	if orders, err := p.openOrders(ctx, func(note keyring.OrderNote) bool { return note.ID.String() == id }); err != nil {
 		return err
 	} else if len(orders) > 0 {
-		return p.endOrders(ctx, d, orders, false)
+		return p.endOrders(ctx, d, orders)
 	}
 	if hash := new(ledger.Hash); hash.UnmarshalText([]byte(id)) == nil {
 		brief, cancel := context.WithTimeout(ctx, dryRunPatience)

@@ -91,7 +91,7 @@ func (p *payer) cancelByName(ctx context.Context, d *cancellation, name string, 
 		return fmt.Errorf("%q has signed no such ref on this machine, and %w", p.name, err)
 	case isNeverPaid(err) && isAlone:
 		d.isNeverPaid = true
-		return p.folder.NoteCancelled(name)
+		return p.folder.Alone(ctx, func() error { return p.folder.NoteCancelled(name) })
 	case err != nil && (len(d.outcomes) > 0 || d.name != nil):
 		return exitError{fmt.Errorf("not all that has the name is cancelled yet; run the same command again: %w", err), exitUndecided}
 	}
@@ -127,19 +127,40 @@ func (p *payer) closeName(ctx context.Context, d *cancellation, name string, fou
 	}
 	if paid := p.paidElsewhere(book, name, found); len(paid) > 0 {
 		outcomes, err := p.CloseRefs(ctx, client.ReasonCancelled, paid...) // which finds them in the book, and sends nothing
-		if d.outcomes = append(d.outcomes, outcomes...); err != nil {
+		if d.outcomes = append(withoutRowsIn(outcomes, d.outcomes, name, found), outcomes...); err != nil {
 			return err
 		}
 	}
 	for _, e := range book.ByRef {
 		if client.IsRefundNamed(e.Transfer.Memo(), name) && !slices.ContainsFunc(d.outcomes, func(o client.Outcome) bool { return o.ID == e.ID }) {
-			d.outcomes = append(d.outcomes, outcomeOf(e))
+			paid := []client.Outcome{outcomeOf(e)}
+			d.outcomes = append(withoutRowsIn(paid, d.outcomes, name, found), paid...)
 		}
 	}
 	if !slices.ContainsFunc(found.planned, func(ref string) bool { _, isUsed := book.Use(ref); return isUsed }) {
 		return nil
 	}
 	return p.closeUnused(ctx, d, found.planned)
+}
+
+// withoutRowsIn leaves out of some outcomes each rejected row or refund that one of the paid ones is, under another number.
+func withoutRowsIn(paid, outcomes []client.Outcome, name string, found namedOrders) []client.Outcome {
+	spare, isNumbered := map[rowTerms]int{}, map[ledger.Ref]bool{}
+	for _, o := range paid {
+		if o.Transfer != nil {
+			spare[termsOfTransfer(o.Transfer)]++
+		}
+	}
+	for ref, t := range found.signed {
+		isNumbered[t.Ref()] = t.HasRef() && (payout.IsRowOf(name, ref, t.To()) || client.IsRefundNamed(t.Memo(), name))
+	}
+	return slices.DeleteFunc(outcomes, func(o client.Outcome) bool {
+		if o.Status != client.Rejected || o.Transfer == nil || !isNumbered[o.Transfer.Ref()] {
+			return false
+		}
+		spare[termsOfTransfer(o.Transfer)]--
+		return spare[termsOfTransfer(o.Transfer)] >= 0
+	})
 }
 
 func outcomeOf(e client.Entry) client.Outcome {
@@ -181,7 +202,18 @@ func (p *payer) refuseMisaimed(name string, accounts []source) error {
 func (p *payer) refuseNotedCancel(name string) error {
 	cancelled, err := p.folder.Cancelled()
 	if err == nil && cancelled.MayHave(name) {
-		return fmt.Errorf("the name %q was cancelled on this machine, so nothing is paid under it. Nothing was sent. To pay anew, give a new --ref", name)
+		return fmt.Errorf("the name %q was cancelled on this machine, so nothing is paid under it. Nothing was sent. To pay anew, use another name", name)
 	}
 	return err
+}
+
+// refuseCancelledName fails if a name is closed, and the ref of a new payment under it is not used yet.
+func (p *payer) refuseCancelledName(ctx context.Context, name, ref string) error {
+	book, err := p.vouchedBook(ctx)
+	if _, isUsed := book.refs().Use(ref); isUsed || err != nil {
+		return err
+	} else if closed, isClosed := book.refs().CloseOf(name); isClosed {
+		return fmt.Errorf("the name %q was cancelled on %s, so nothing more is paid under it. Nothing was sent. To pay anew, use another name", name, formatTime(closed.Time))
+	}
+	return p.refuseNotedCancel(name)
 }

@@ -13,12 +13,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -112,6 +114,11 @@ func TestNothingIsPaidAfterACancellationSucceeds(t *testing.T) {
 			link, err := client.Link{To: ledger.Key{1}, Amount: 5, Memo: "may"}.Text(o.Genesis.ChainID())
 			require.NoError(t, err)
 			return line("send " + link)
+		}, "before name all"},
+		"a pain.001": {func(*office) func(*office) error { return line(writePain(t, "may")) }, "before name all"},
+		"a pain.001 that is sent again": {func(o *office) func(*office) error {
+			o.lose(line(writePain(t, "april")))
+			return line(writePain(t, "may") + " --resent")
 		}, "name all"},
 		"a refund": {func(o *office) func(*office) error { return line("refund " + o.deposit(50) + " 5 --ref may") }, "before name all"},
 		"an approved payout": {func(o *office) func(*office) error {
@@ -127,19 +134,37 @@ func TestNothingIsPaidAfterACancellationSucceeds(t *testing.T) {
 		for way := range strings.FieldsSeq(order.ways) {
 			t.Run(name+", "+way, func(t *testing.T) {
 				o, deliver := newOffice(t), func() {}
+				o.SetCurrencies(func(list ledger.Currencies) ledger.Currencies { return list }) // which names the currency
+				o.Seal()
 				command := order.prepare(o)
 				if way != "before" {
 					deliver = o.lose(command)
 				}
 				require.NoError(t, o.run(map[bool]string{true: "cancel --all", false: "cancel --ref may"}[way == "all"]))
 				deliver()
-				require.Error(t, command(o))
+				repeated, stop := context.WithTimeout(t.Context(), 20*time.Second) // an order for a later nonce may only wait
+				defer stop()
+				o.ctx = repeated
+				err := command(o)
+				require.Error(t, err)
+				exit, _ := errors.AsType[exitError](err)
+				require.NotEqual(t, exitUndecided, exit.status, err)
 				for _, sent := range o.Sent(ledger.KeyOf(ledger.DevKey(0))) {
 					require.True(t, sent.IsClose(), "%d was paid", sent.Amount())
 				}
 			})
 		}
 	}
+}
+
+// writePain writes an order that pays Ann, and returns the command that sends it.
+func writePain(t *testing.T, messageID string) string {
+	require.NoError(t, os.WriteFile("order.xml", fmt.Appendf(nil, `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn>
+		<GrpHdr><MsgId>%s</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr><PmtInf><PmtMtd>TRF</PmtMtd><ReqdExctnDt><Dt>1999-01-01</Dt></ReqdExctnDt>
+		<DbtrAcct><Prxy><Id>%s</Id></Prxy></DbtrAcct><CdtTrfTxInf><PmtId><EndToEndId>inv-1</EndToEndId></PmtId><Amt><InstdAmt Ccy="UNIT">5</InstdAmt></Amt>
+		<CdtrAcct><Prxy><Id>%s</Id></Prxy></CdtrAcct></CdtTrfTxInf></PmtInf></CstmrCdtTrfInitn></Document>`,
+		messageID, ledger.KeyOf(ledger.DevKey(0)).Address(), ledger.Key{1}.Address()), 0o600))
+	return "send --pain001 order.xml"
 }
 
 // deposit pays the office's account, and returns the payment's id.
@@ -201,7 +226,10 @@ func TestANameIsCancelledInEveryCurrencyOfItsKey(t *testing.T) {
 	s.quillway(0, "cancel --ref may --from dev:3")
 	require.Contains(t, newShell(t, s.network).quillway(1, "send --csv "+s.dir+"/pesos.csv --ref may --from dev:3"), "was cancelled")
 
-	s.quillway(0, "send --csv pesos.csv --ref june --from firm --dry-run")
+	s.cutShort(os.Kill, false, "send dev:5 1USD --ref july --from firm")
+	s.quillway(0, "cancel --ref july --from firm")
+	require.Contains(t, s.quillway(1, "send --csv pesos.csv --ref july --from firm"), "was cancelled")
+
 	s.cutShort(os.Kill, false, "send --csv pesos.csv --ref june --from firm")
 	require.Contains(t, s.quillway(1, "cancel --ref june --from firm@USD"), "name that with --from")
 	require.Contains(t, s.quillway(0, "cancel --all --from firm"), "1 of 1 pending")
@@ -322,4 +350,62 @@ func TestARefundThatWaitsForAnUnsentOneSaysHowToGoOn(t *testing.T) {
 	require.ErrorContains(t, err, "one at a time")
 	require.NoError(t, o.run(strings.Split(strings.Split(err.Error(), "`quillway ")[1], "`")[0]))
 	require.NoError(t, o.run(refund+"saucer"))
+}
+
+func TestCancelAllEndsARefundOrARowThatHasLostItsNumber(t *testing.T) {
+	for _, isRefund := range []bool{true, false} {
+		o := newOffice(t)
+		refund, first := "refund "+o.deposit(50)+" 5 --ref ", os.Getenv("QUILLWAY_HOME")
+		mine, rival := func(o *office) error { return o.run(refund + "cup") }, func() error { return o.run(refund + "plate") }
+		if !isRefund {
+			mine, rival = func(o *office) error { return o.pay("ANN,5,\n", "--ref may") }, func() error { return o.pay("ANN,7,\n", "--ref may") }
+		}
+		o.lose(mine)
+		o.loseRecord()
+		require.NoError(t, rival())
+		t.Setenv("QUILLWAY_HOME", first)
+		for _, count := range []string{"1 of 1", "0 of 0"} {
+			require.NoError(t, o.run("cancel --all"))
+			require.Contains(t, o.said.String(), count)
+		}
+		if isRefund {
+			o.exits(exitRejected, mine(o))
+		} else {
+			o.exits(exitRejected, o.pay("ANN,5,\nANN,7,\n", "--ref may"))
+		}
+	}
+}
+
+func TestCancelCallsNoRowCancelledThatAnotherNumberHasPaid(t *testing.T) {
+	o := newOffice(t)
+	rising, falling, _ := rowsToAnn(4)
+	first := os.Getenv("QUILLWAY_HOME")
+	o.strand(rising, "--ref may")
+	o.loseRecord()
+	require.NoError(t, o.pay(falling, "--ref may"))
+	t.Setenv("QUILLWAY_HOME", first)
+	require.ErrorContains(t, o.run("cancel --ref may"), "too late")
+	require.Contains(t, o.said.String(), "0 of the 4 payments")
+}
+
+func TestADraftThatWasCorrectedLeavesNoTrace(t *testing.T) {
+	o := newOffice(t)
+	require.NoError(t, o.pay("ANN,5,rent-1\nBOB,7,inv-1\nBOB,3,\n", "--ref april --order typo.order"))
+	require.NoError(t, o.approve(func() error { return o.pay("ANN,50,rent-1\n", "--ref april --order draft.order") })(o))
+	require.NoError(t, o.run("cancel --all"))
+	require.NoError(t, o.pay("BOB,3,\n", "--ref april"))
+	require.NoError(t, o.pay("ANN,50,rent-2\nBOB,7,inv-1\n", "--ref may"))
+	o.annHas(100)
+}
+
+func TestCancelAllEndsAPayoutThatAnEarlierReleaseDrafted(t *testing.T) {
+	o := newOffice(t)
+	submit := o.approve(func() error { return o.pay("ANN,5,inv-1\n", "--ref may --order draft.order") })
+	folder := keyring.Keyring(os.Getenv("QUILLWAY_HOME")).Account(o.Genesis.ChainID(), ledger.KeyOf(ledger.DevKey(0)))
+	require.NoError(t, errors.Join(os.Remove(folder.PlannedPath()), os.RemoveAll(string(folder)+".orders")))
+	rosters, _ := filepath.Glob(string(folder) + ".payouts/*")
+	require.NoError(t, os.Link(rosters[0], string(folder)+".drafted")) // which lists the same refs
+	require.NoError(t, o.run("cancel --all"))
+	o.exits(exitRejected, submit(o))
+	require.NoError(t, o.pay("ANN,5,inv-1\n", "--ref june"), "its rows can still be paid")
 }

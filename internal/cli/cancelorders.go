@@ -55,21 +55,27 @@ func (b *sentBook) progressOf(note keyring.OrderNote) (first client.Entry, isUnf
 	return first, first.Transfer != nil && parts < note.Parts
 }
 
-// endOrders uses up the nonces of some orders, and adds their outcomes. The rows of the payouts that were drafted here may be closed already.
-func (p *payer) endOrders(ctx context.Context, d *cancellation, orders []keyring.OrderNote, areRowsClosed bool) error {
+// useUpNonce closes a ref of no payment's, and reports whether that is confirmed.
+func (p *payer) useUpNonce(ctx context.Context) (isClosed bool, _ error) {
+	ref, err := p.NewRef(ctx)
+	if err != nil {
+		return false, err
+	}
+	closed, err := p.CloseRefs(ctx, client.ReasonCancelled, ref)
+	return err == nil && !isPending(closed[0]), err
+}
+
+// endOrders uses up the nonces of some orders, and adds their outcomes. A payout that has begun needs its rows closed.
+func (p *payer) endOrders(ctx context.Context, d *cancellation, orders []keyring.OrderNote) error {
 	if len(orders) == 0 {
 		return nil
 	}
 	last := slices.MaxFunc(orders, func(a, b keyring.OrderNote) int { return cmp.Compare(a.Nonce, b.Nonce) })
 	book, err := p.readBook(ctx)
 	for ; book != nil && book.Nonce <= last.Nonce && last.Nonce-book.Nonce < mostNoncesUsedUp; book, err = p.readBook(ctx) {
-		ref, err := p.NewRef(ctx)
-		if err != nil {
+		if isClosed, err := p.useUpNonce(ctx); err != nil {
 			return err
-		}
-		if closed, err := p.CloseRefs(ctx, client.ReasonCancelled, ref); err != nil {
-			return err
-		} else if isPending(closed[0]) {
+		} else if !isClosed {
 			break
 		}
 	}
@@ -81,7 +87,11 @@ func (p *payer) endOrders(ctx context.Context, d *cancellation, orders []keyring
 		switch first, isUnfinished := book.progressOf(note); {
 		case book == nil || book.Nonce <= note.Nonce:
 			d.unstopped = errors.Join(d.unstopped, fmt.Errorf("the order %s can be paid until it expires, or another transfer has its nonce, %d", note.ID, note.Nonce))
-		case isUnfinished && note.Payout != "" && areRowsClosed:
+		case isUnfinished && note.Payout != "":
+			found, err := readNamed(p.folder, note.Payout, nil)
+			if err := cmp.Or(err, p.closeUnused(ctx, d, found.planned)); err != nil {
+				return err
+			}
 			continue
 		case isUnfinished:
 			d.unstopped = errors.Join(d.unstopped, fmt.Errorf("the order %s has begun, and its other parts can be paid until it expires. "+

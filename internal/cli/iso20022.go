@@ -20,7 +20,7 @@ func (f *sendFlags) readPain(known currencies, data []byte) ([]byte, error) {
 	if err == nil && from.address != order.Debtor {
 		err = fmt.Errorf("%s is to be paid from %s, and --from is %s", f.pain, order.Debtor.Address(), from.address.Address())
 	}
-	f.origins = order.Origins
+	f.origins, f.messageID = order.Origins, order.ID
 	return order.CSV, err
 }
 

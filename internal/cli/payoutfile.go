@@ -82,7 +82,7 @@ func (f *sendFlags) readPast(p *payer, name string, roster keyring.Roster, mark 
 	others := p.folder.OtherPayments()
 	past := &payout.Past{
 		Name: name, IsGiven: f.ref != "", IsReconciled: reconciledAs != "" || f.onlyMatches, Planned: planned,
-		MayHaveHad: roster.MayHave, MayBeCut: unended.MayHave, Origins: f.origins,
+		MayHaveHad: roster.MayHave, MayBeCut: unended.MayHave, Origins: f.origins, MessageID: f.messageID,
 		Answers: payout.Answers{
 			IsOther:   func(id ledger.Hash) bool { return others.MayHave(id.String()) },
 			IsChecked: p.isRecordChecked, IsShared: p.sharesKey, IsResent: f.resent,
@@ -99,7 +99,7 @@ func (f *sendFlags) checkPayout(p *payer, data []byte, read *payoutFile, steps [
 		err = read.Settle(f.expectTotal)
 	}
 	if err == nil && !f.onlyMatches {
-		err = p.refuseNotedCancel(read.Name)
+		err = cmp.Or(p.refuseNotedCancel(read.Name), p.refuseNotedCancel(read.MessageID))
 	}
 	if err != nil {
 		return err
@@ -166,6 +166,15 @@ func (f *sendFlags) learn(ctx context.Context, p *payer, read *payoutFile) error
 
 // noteAnswers keeps what a person has said of other payments, and which bank's order each new row is from.
 func (p *payer) noteAnswers(read payoutFile) error {
+	if read.MessageID != "" && read.MessageID != read.Name { // which `cancel --ref` takes too
+		roster, err := p.folder.Roster(read.MessageID)
+		if err == nil {
+			err = p.folder.Enrol(read.MessageID, roster, read.OwnRefs())
+		}
+		if err != nil {
+			return err
+		}
+	}
 	if read.Origins != nil {
 		noted := maps.Clone(read.NotedOrigins)
 		for ref, order := range read.Origins {
@@ -198,9 +207,10 @@ func readPlanned(account keyring.Account) (map[string]ledger.Transfer, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w. It lists the rows of orders and unfinished payouts; see each of those to its end, and then remove it", err)
 	}
-	for _, r := range records {
-		if r.Ref != "" {
-			planned[r.Ref] = r.Transfer
+	texts := make(map[ledger.Ref]string, len(records))
+	for _, r := range records { // one with no text is from a later draft, which has corrected the row
+		if text := cmp.Or(r.Ref, texts[r.Transfer.Ref()]); text != "" {
+			planned[text], texts[r.Transfer.Ref()] = r.Transfer, text
 		}
 	}
 	return planned, nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -125,7 +126,8 @@ func (r *payoutRun) round(ctx context.Context) (goesOn bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	if longest > mostRoundsSingly && len(turn.Free) == 0 && 2*len(turn.Lines) < min(lined, ledger.MaxBulkRows) && !r.isRivaled && !hasClosed {
+	isHurried := r.flags.expires > 0 || r.flags.validFor > 0
+	if (longest > mostRoundsSingly || longest > 1 && isHurried) && len(turn.Free) == 0 && 2*len(turn.Lines) <= min(lined, ledger.MaxBulkRows) && !r.isRivaled && !hasClosed {
 		if _, err := r.send(ctx, due); err != nil {
 			return errors.Is(err, client.ErrRefReused), err
 		} else if status, err := r.sendTogether(ctx, slices.Concat(turn.Lines...)); err != nil || status != "" {
@@ -242,6 +244,9 @@ func (r *payoutRun) plan(ctx context.Context, turn payout.Turn) error {
 			places = append(places, i)
 		}
 	}
+	if _, err := r.folder.Ref(r.read.Name, inTurnMark(r.read.Name)); err != nil {
+		return err
+	}
 	isNew := func(i int) bool {
 		row := &r.read.Rows[i]
 		return r.read.Signed[row.Ref] == nil && r.read.Planned[row.Ref] == nil
@@ -259,6 +264,9 @@ func (r *payoutRun) plan(ctx context.Context, turn payout.Turn) error {
 	return err
 }
 
+// inTurnMark is left by a payout that this machine pays itself, and so tells its planned rows from those of a draft.
+func inTurnMark(name string) []byte { return fmt.Appendf(nil, "in turn %q", name) }
+
 func (r *payoutRun) draftRows(ctx context.Context, places []int) (*ledger.Payout, error) {
 	order, err := r.DraftPayout(ctx, r.payments(places))
 	return order, withFrozenLines(err, r.read.Rows, places)
@@ -274,7 +282,14 @@ func (r *payoutRun) notePlanned(ctx context.Context, order *ledger.Payout) error
 		if err != nil {
 			return err
 		}
-		records := slices.DeleteFunc(r.recordsOf(order.Preview()), func(record client.Record) bool { return r.read.Planned[record.Ref] != nil })
+		var records []client.Record
+		for _, record := range r.recordsOf(order.Preview()) {
+			if earlier := r.read.Planned[record.Ref]; earlier == nil {
+				records = append(records, record)
+			} else if termsOfTransfer(earlier) != termsOfTransfer(record.Transfer) {
+				records = append(records, client.Record{Transfer: record.Transfer})
+			}
+		}
 		return errors.Join(planned.Save(records), planned.Close())
 	})
 }

@@ -316,3 +316,9 @@ func TestARowThatHasLostItsNumberToAStrangerIsNotCalledRejected(t *testing.T) {
 	o.exits(exitUndecided, overtaken.pay("ANN,5,\n", "--ref may"))
 	require.Contains(t, o.said.String(), "0 paid, 1 pending, 0 rejected", "the other machine's next number may pay it")
 }
+
+func TestAReceiversRowsGoTogetherIfTheyHaveOnlyABlockOrTwo(t *testing.T) {
+	o := newOffice(t)
+	require.NoError(t, o.pay("ANN,5,\nANN,7,\nANN,9,\n", "--ref may --valid-for 2"))
+	o.annHas(21)
+}

@@ -81,7 +81,10 @@ func (f *sendFlags) sendLink(ctx context.Context, cmd *cobra.Command, c *client.
 			return client.Payment{}, cmp.Or(err, errors.New("that is not --expect-total; nothing was sent"))
 		}
 		payment, err := link.Payment()
-		if signed, _ := p.store.Find(link.Ref()); signed != nil && errors.Is(err, client.ErrLinkExpired) {
+		signed, _ := p.store.Find(link.Ref())
+		if single, _ := p.store.Find(link.Memo); err == nil && signed == nil && single == nil && !f.dryRun { // its close would be that payment's own
+			err = p.refuseCancelledName(ctx, link.Memo, link.Ref())
+		} else if signed != nil && errors.Is(err, client.ErrLinkExpired) {
 			link.Expires = time.Time{}
 			payment, err = link.Payment()
 			payment.Expires = time.Millisecond // so that it ends as paid, or else closed
@@ -198,20 +201,18 @@ func (p *payer) draftRefund(ctx context.Context, id ledger.Hash, amounts []strin
 		return refund, err
 	}
 	signed, _ := p.store.Find(refund.Ref) // it never fails
-	if signed != nil && client.IsRefundNamed(signed.Memo(), name) || signed == nil && name == "" {
-		return refund, nil // to cancel its name here was to close this ref too
-	}
-	book, err := p.vouchedBook(ctx)
-	if _, isUsed := book.refs().Use(refund.Ref); isUsed {
-		if signed != nil { // which has lost this number
-			p.guarded.overruled = map[string]ledger.Transfer{refund.Ref: nil}
-		}
+	switch {
+	case signed == nil && name != "":
+		return refund, p.refuseCancelledName(ctx, name, refund.Ref)
+	case signed == nil, client.IsRefundNamed(signed.Memo(), name): // to cancel its name here was to close this ref too
 		return refund, nil
-	} else if closed, isClosed := book.refs().CloseOf(name); isClosed && name != "" {
-		return refund, fmt.Errorf("the name %q was cancelled on %s, so nothing more is paid under it. Nothing was sent. To pay anew, give a new --ref", name, formatTime(closed.Time))
-	} else if signed != nil && err == nil {
+	}
+	book, err := p.readBook(ctx)
+	if _, isUsed := book.refs().Use(refund.Ref); isUsed { // the store's refund has lost this number
+		p.guarded.overruled = map[string]ledger.Transfer{refund.Ref: nil}
+	} else if err == nil {
 		return refund, fmt.Errorf("another refund of this payment, of %s, was signed here and is not confirmed yet, and a payment's refunds go one at a time. "+
 			"Nothing was sent. Run that refund's command again, or end it with `quillway cancel %s`", p.shown().format(signed.Amount()), signed.ID(p.client.Genesis().ChainID()))
 	}
-	return refund, cmp.Or(err, p.refuseNotedCancel(name))
+	return refund, err
 }

@@ -32,6 +32,7 @@ type sendFlags struct {
 	trials                          trials
 	pain                            string            // an ISO 20022 file, which stands in for csv
 	origins                         map[string]string // of its payments, as in iso20022.Order
+	messageID                       string
 	resent                          bool
 	onlyMatches                     bool // the file is compared with confirmed payments, which settle how it reads
 	wait                            client.Status

@@ -76,6 +76,7 @@ func (c *credit) UnmarshalXML(d *xml.Decoder, start xml.StartElement) error {
 
 // An Order is a pain.001 whose counts and sums are right.
 type Order struct {
+	ID     string // the message's
 	Debtor ledger.Key
 	// CSV is its payments as a payout. Each is on the line that it has in the XML, unless several share one.
 	CSV []byte
@@ -99,7 +100,7 @@ func ReadPain001(data []byte, now time.Time) (*Order, error) {
 	if len(document.Header) == 1 {
 		head = document.Header[0]
 	}
-	order, text := &Order{Origins: map[string]string{}}, bytes.NewBufferString("to,amount,memo,ref\n")
+	order, text := &Order{ID: strings.TrimSpace(head.ID), Origins: map[string]string{}}, bytes.NewBufferString("to,amount,memo,ref\n")
 	rows, line, all := csv.NewWriter(text), 2, []credit(nil)
 	for i, b := range document.Batches {
 		debtor, err := b.check(now)

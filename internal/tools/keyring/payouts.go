@@ -85,7 +85,7 @@ func (a Account) NoteOtherPayments(ids ...string) error {
 	return a.OtherPayments().saveWith(string(a)+".others", ids...)
 }
 
-// Cancelled returns the names that were cancelled while the account had never been paid, and so could not close them on the chain.
+// Cancelled returns the names that were cancelled for the account's key, and that the account has not closed on the chain.
 func (a Account) Cancelled() (Roster, error) {
 	r, err := readRoster(a.cancelledPath())
 	if r.Partial {
@@ -96,7 +96,7 @@ func (a Account) Cancelled() (Roster, error) {
 	return r, err
 }
 
-// NoteCancelled durably adds to what Cancelled returns. The caller holds the store.
+// NoteCancelled durably adds to what Cancelled returns. The caller must be Alone.
 func (a Account) NoteCancelled(name string) error {
 	r, err := a.Cancelled()
 	if err != nil {

@@ -92,7 +92,7 @@ func (p *Past) learnOwn() {
 		// A close is left for learnOthers, which knows its receiver.
 		if p.Signed[text] == nil && p.isPaid(text) {
 			e, _ := p.claim(text)
-			if p.Signed[text] = e.Transfer; t != nil && termsOf(e.Transfer) != termsOf(t) {
+			if p.Signed[text] = e.Transfer; t != nil && termsOf(e.Transfer) != termsOf(t) && IsRowOf(p.Name, text, t.To()) {
 				p.paidElsewhere[text] = true
 			}
 		}

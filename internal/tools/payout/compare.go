@@ -122,6 +122,9 @@ func (p *Past) checkRow(row Row, currency ledger.Currency) error {
 		return fmt.Errorf("the ref %q is what a spreadsheet leaves of a long number or a formula, so nobody can tell whether the row was paid. %s", row.Ref, restoreRefs)
 	case t == nil:
 	case !row.wasSignedAs(t):
+		if _, isUsed := p.Book.Use(row.Ref); p.Book != nil && !isUsed {
+			return fmt.Errorf("%w. That payment is still pending: if it is wrong, first stop the payout with `quillway cancel --ref`", changedError(row, t, currency))
+		}
 		return changedError(row, t, currency)
 	case row.mayEndMemo && (p.IsAnothers(row) || p.paidElsewhere[row.Ref]):
 		return fmt.Errorf("another payout may have signed the ref %.80q, which could also be the end of this row's memo. If it is, put the whole memo in quotes, and the row will be paid. "+

@@ -33,6 +33,7 @@ type Past struct {
 	NoteCells []string
 	// Origins name the bank's order that each ref is in now, if the file is a pain.001, and NotedOrigins the one that it was signed from.
 	Origins, NotedOrigins map[string]string
+	MessageID             string // of that order, which is a second name for the payout
 	Answers
 
 	Book *Book // nil below rule version 4
@@ -75,13 +76,13 @@ func (p *Past) Judge(rows []Row, currency ledger.Currency) ([]Doubt, error) {
 		return nil, err
 	}
 	fresh := p.newRows(rows)
-	cancellation, isCancelled := p.Book.CloseOf(p.Name)
+	cancellation, isCancelled := p.Book.CloseOf(p.closedName())
 	switch {
 	case len(fresh) == 0:
 		return nil, nil
 	case isCancelled:
 		return nil, atLine(fresh[0].Line, fmt.Errorf("the name %q was cancelled on %s, so no further row is paid under it. Nothing was sent. "+
-			"Put the rows that are still owed, and no others, in a file with a new --ref", p.Name, cancellation.Time.UTC().Format(ledger.TimeLayout)))
+			"Put the rows that are still owed, and no others, in a file with a new --ref", p.closedName(), cancellation.Time.UTC().Format(ledger.TimeLayout)))
 	case !p.Book.IsVouched:
 		return nil, ErrUnvouched
 	}
@@ -96,6 +97,19 @@ func (p *Past) Judge(rows []Row, currency ledger.Currency) ([]Doubt, error) {
 	return nil, fmt.Errorf("new rows may repeat %d payments whose refs this machine has no record of, as after a restore:%s\n"+
 		"Nothing was sent. If those were these rows, run the file with the refs and the --ref that it had. If they were other payments, add --record-checked",
 		len(doubts), &lines)
+}
+
+// closedName returns whichever of the payout's names is closed, or else its first.
+func (p *Past) closedName() string {
+	if _, isClosed := p.Book.CloseOf(p.MessageID); isClosed && p.MessageID != "" {
+		return p.MessageID
+	}
+	return p.Name
+}
+
+// IsEnded reports whether a close has ended a row whose own ref is unused: that of the payout's name, or of its receiver's number.
+func (p *Past) IsEnded(row *Row) bool {
+	return row.numbered && p.endings[row.To] != "" || p.Signed[row.Ref] != nil && p.closeOf(p.closedName()) != ""
 }
 
 // newRows returns those that nothing is known to have been signed for.

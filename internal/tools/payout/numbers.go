@@ -52,6 +52,15 @@ func PaysLink(ref string, t ledger.Transfer) bool {
 // IsNumbered reports whether a transfer's ref is one that some payout has numbered.
 func IsNumbered(ref string, t ledger.Transfer) bool { return absenteeOf(ref, t).numbered }
 
+// NameOf returns the payout that has numbered a transfer's ref, if one has. The transfer may be nil.
+func NameOf(ref string, t ledger.Transfer) (name string, isNumbered bool) {
+	if t == nil {
+		return "", false
+	}
+	a := absenteeOf(ref, t)
+	return a.payout, a.numbered
+}
+
 // refuseLinkName fails if a payout would share its numbers with links. One that an earlier release began may finish.
 func (p *Past) refuseLinkName(rows []Row) error {
 	if p.Name != linkName || !slices.ContainsFunc(rows, func(row Row) bool { return row.numbered }) {
@@ -193,7 +202,7 @@ type Turn struct {
 func (p *Past) Next(rows []Row, isDecided func(place int) bool, currency ledger.Currency) (Turn, error) {
 	turn, lineOf := Turn{Closing: map[string][]int{}}, make(map[ledger.Key]int, len(rows))
 	places := make([]int, len(rows)) // most lines have one row, and need no memory of their own
-	cancellation, strays := p.closeOf(p.Name), p.strays(rows)
+	cancellation, strays := p.closeOf(p.closedName()), p.strays(rows)
 	for i := range rows {
 		row := &rows[i]
 		if isDecided(i) {
