@@ -135,6 +135,25 @@ func TestACursorWithAWrongBalanceIsHeldToTheAccountsBeginningOrRefused(t *testin
 	})
 }
 
+func TestACursorIsRefusedThoughTheBlocksThatReplacedItsOwnHaveBroughtAsMuch(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		before := r.Seal()
+		r.Seal()
+		r.Seal(r.sign(0, ledger.Payment{To: shop, Amount: 200}))
+		_, cursor, _ := r.creditAll(r.connect(r.honest), shop, client.Cursor{}, "")
+		r.Seal(r.sign(1, ledger.Payment{To: shop, Amount: 1}))
+		amounts, _, err := r.creditAll(r.connect(r.omitting(cursor.Height), r.honest), shop, cursor, "")
+		require.Equal(r, []any{[]uint64{1}, nil}, []any{amounts, err}, "one gateway's word stops nothing")
+
+		r.Network = r.Fork(before)
+		r.Seal(r.sign(1, ledger.Payment{To: shop, Amount: 200}))
+		r.Seal()
+		r.Stalled = false
+		_, _, err = r.creditAll(r.connect(r.Gateway(nil), r.Gateway(nil)), shop, cursor, "")
+		require.ErrorContains(r, err, "blocks have been replaced")
+	})
+}
+
 func TestALongBacklogAfterAHoleHasAllThatAnyGatewayProves(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.Stalled = true // no empty block may shift the heights

@@ -79,7 +79,7 @@ func (r *receiver) setAside(ctx context.Context, batch []*client.Receipt) error 
 			if _, err := tx.Exec(ctx, "SAVEPOINT quillway_credit"); err != nil {
 				return at, err
 			}
-			err := r.credit(ctx, tx, receipt)
+			err := r.checkedCredit(ctx, tx, receipt)
 			if err == nil {
 				return receipt.Next(), r.move(ctx, tx, receipt.Next(), passed)
 			}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,9 @@ const (
 	// lacksASkip is the code of receive.sql for an outdated plan.
 	lacksASkip = "QW001"
 )
+
+// mayBeACredits has the codes of bad data, a broken constraint, a trigger's error, and a failure that a credit has not passed on.
+var mayBeACredits = regexp.MustCompile(`^(22|23|P0|25P02)`)
 
 // A Credit writes one deposit into your own tables. Its transaction may yet fail, so it must change nothing outside it.
 // Other replicas wait for the transaction, so the server ends it if it is idle for 5 s.
@@ -193,13 +197,30 @@ func (r *receiver) follow(ctx context.Context, from client.Cursor) (err error) {
 
 // creditSome takes the next deposits, and commits the credits of at least the first. It fails with a *creditError if one of them does.
 func (r *receiver) creditSome(ctx context.Context, batch []*client.Receipt) error {
+	err := r.creditWith(ctx, r.credit, batch)
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && mayBeACredits.MatchString(failure.Code) && !errors.As(err, new(*creditError)) {
+		return r.creditWith(ctx, r.checkedCredit, batch)
+	}
+	return err
+}
+
+// checkedCredit also fails for what would otherwise show only at the commit, such as a deferred constraint.
+func (r *receiver) checkedCredit(ctx context.Context, tx pgx.Tx, receipt *client.Receipt) error {
+	if err := r.credit(ctx, tx, receipt); err != nil {
+		return err
+	}
+	_, err := tx.Exec(ctx, "SAVEPOINT quillway_check; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO quillway_check; RELEASE quillway_check")
+	return err
+}
+
+func (r *receiver) creditWith(ctx context.Context, credit Credit, batch []*client.Receipt) error {
 	return r.advance(ctx, func(ctx context.Context, tx pgx.Tx, at client.Cursor) (client.Cursor, error) {
 		began, due := time.Now(), after(at, batch)
 		if len(due) == 0 {
 			return at, nil
 		}
 		for i, receipt := range due[:min(len(due), maxCredits)] {
-			if err := r.credit(ctx, tx, receipt); err != nil {
+			if err := credit(ctx, tx, receipt); err != nil {
 				return at, &creditError{receipt, due[:i], at, err}
 			}
 			if at = receipt.Next(); time.Since(began) > commitAfter {

@@ -50,6 +50,20 @@ func TestADepositThatCannotBeCreditedStopsNoOtherAndIsCreditedOnceWhenItCan(t *t
 	})
 }
 
+func TestADepositWhoseCreditFailsOnlyAtTheCommitStopsNoOther(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		p.exec(`CREATE TABLE customers (ref text PRIMARY KEY); INSERT INTO customers VALUES ('a'), ('b');
+			ALTER TABLE credits ADD FOREIGN KEY (ref) REFERENCES customers DEFERRABLE INITIALLY DEFERRED`)
+		p.deposit("axyb")
+		p.startTwin(language, "KEYLESS=1", p.receiving())
+		p.ageFailure()
+		p.credited("ab")
+		p.exec("INSERT INTO customers VALUES ('x'), ('y')")
+		p.await("SELECT set_aside = '{}' FROM quillway_cursors")
+		require.Equal(p, "abxy", must(p.text("SELECT string_agg(ref, '' ORDER BY ref) FROM credits")))
+	})
+}
+
 func TestADepositThatIsSetAsideCanBeSkipped(t *testing.T) {
 	inBothLanguages(t, func(p *paper, language string) {
 		relent := p.refuseCredits("x")

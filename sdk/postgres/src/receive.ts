@@ -16,6 +16,8 @@ const CHECK_CURSOR_MS = 5000;
 const MAX_FAILURES_IN_A_ROW = 4096;
 /** How long it waits for those deposits. */
 const GATHER_MS = 1000;
+/** The codes of bad data, a broken constraint, a trigger's error, and a failure that a credit has not passed on. */
+const MAY_BE_A_CREDITS = /^(22|23|P0|25P02)/;
 
 export type Deposit = Receipt & { next: Cursor };
 /**
@@ -145,11 +147,26 @@ export class Receiver {
 
   /** Takes the next deposits, and commits the credits of at least the first. */
   #creditSome(batch: Deposit[]): Promise<void> {
+    return this.#creditWith(this.#credit, batch).catch((error) => {
+      if (!MAY_BE_A_CREDITS.test(error?.code ?? "")) throw error;
+      return this.#creditWith(this.#checkedCredit, batch);
+    });
+  }
+
+  /** Also fails for what would otherwise show only at the commit, such as a deferred constraint. */
+  readonly #checkedCredit: Credit = async (tx, deposit) => {
+    await this.#credit(tx, deposit);
+    await tx.query(
+      "SAVEPOINT quillway_check; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO quillway_check; RELEASE quillway_check",
+    );
+  };
+
+  #creditWith(credit: Credit, batch: Deposit[]): Promise<void> {
     return this.#advance(async (at, tx) => {
       const [began, due] = [performance.now(), after(at, batch).slice(0, MAX_CREDITS)];
       if (due.length === 0) return at;
       for (const [i, deposit] of due.entries()) {
-        await this.#creditOne(tx, deposit, due, i, at);
+        await this.#creditOne(credit, tx, deposit, due, i, at);
         at = deposit.next;
         if (performance.now() - began > COMMIT_AFTER_MS) break;
       }
@@ -157,9 +174,16 @@ export class Receiver {
     });
   }
 
-  async #creditOne(tx: PoolClient, deposit: Deposit, due: Deposit[] = [], done = 0, at?: Cursor): Promise<void> {
+  async #creditOne(
+    credit: Credit,
+    tx: PoolClient,
+    deposit: Deposit,
+    due: Deposit[] = [],
+    done = 0,
+    at?: Cursor,
+  ): Promise<void> {
     try {
-      await this.#credit(tx, deposit);
+      await credit(tx, deposit);
     } catch (cause) {
       throw new CreditFailure(deposit, cause, due.slice(0, done), at);
     }
@@ -204,7 +228,9 @@ export class Receiver {
     await this.#advance(async (at, tx) => {
       for (const deposit of after(at, batch)) {
         await tx.query("SAVEPOINT quillway_credit");
-        const failure = await this.#creditOne(tx, deposit).catch((failure: CreditFailure) => failure);
+        const failure = await this.#creditOne(this.#checkedCredit, tx, deposit).catch(
+          (failure: CreditFailure) => failure,
+        );
         if (!failure)
           return this.#move(
             tx,
@@ -241,7 +267,7 @@ export class Receiver {
     const next = { height: receipt.height, index: receipt.index + 1, chain_id: client.genesis.chainId };
     await this.#withCursor(BEGINNING, async (_, tx) => {
       const [isOwed] = await this.#call("quillway_take_set_aside", [id], tx);
-      if (isOwed === "t") await this.#creditOne(tx, Object.assign(receipt, { next }));
+      if (isOwed === "t") await this.#creditOne(this.#credit, tx, Object.assign(receipt, { next }));
     });
   }
 }

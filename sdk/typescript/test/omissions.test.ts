@@ -187,6 +187,10 @@ describe("an omitted payment", { concurrency: true }, () => {
     // At any later place, blocks before it may have been replaced by others with deposits.
     const after = { ...from, height: 2, chain_id: honest.genesis.chainId };
     await assert.rejects(credit(through(truly), to, { from: after }), { name: "CursorError" });
+    // Nor does a true balance vouch for a cursor that follows no transfer of the account's.
+    const { next } = await honest.account(to);
+    const level = { ...next, height: next.height - 1, index: 1000 };
+    await assert.rejects(credit(through(truly), to, { from: level }), /blocks have been replaced/);
   });
 
   it("is not passed over in silence if no gateway proves the opening balance", slow, async () => {
