@@ -52,7 +52,7 @@ type Backup struct {
 	tail      atomic.Pointer[tail] // nil until the bucket has been listed
 	end       atomic.Uint64        // of the segments, if they went beyond the tail
 	sealed    atomic.Uint64        // the segments are known to go on to just below this height
-	noted     uint64               // the height in the note of its end, once it is Open
+	noted     atomic.Uint64        // the height in the note of its end, when it was first listed
 	snapshots atomic.Pointer[[]savedSnapshot]
 	listing   snapshotListing
 	records   *lru.Cache[string, []blockRecord] // by the name of a segment's folder or a tail object
@@ -89,6 +89,11 @@ func (b *Backup) refresh(ctx context.Context) (unlisted, _ error) {
 		if err := b.archive.checkGenesis(ctx); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, bucket.ErrUnreadable) {
 			return nil, err
 		}
+		noted, err := b.archive.readEnd(ctx, endObject) // before the tail, since a gateway may be writing
+		if err != nil {
+			return nil, err
+		}
+		b.noted.Store(noted)
 	}
 	t, err := b.listTail(ctx)
 	if err == nil && isFirst {
@@ -119,9 +124,9 @@ func (b *Backup) Top() uint64 {
 }
 
 // Reached returns the height of the newest block that the bucket's writer is known to have had. Whoever begins a segment has
-// the block after it, and a damaged object of the tail still has its name.
+// the block after it, a damaged object of the tail still has its name, and the note of the end outlasts objects that are gone.
 func (b *Backup) Reached() uint64 {
-	reached := max(b.end.Load(), b.Top(), b.noted)
+	reached := max(b.end.Load(), b.Top(), b.noted.Load())
 	if t := b.tail.Load(); t != nil && len(t.spoiled) > 0 {
 		return max(reached, t.spoiled[0].Last)
 	}
@@ -158,10 +163,7 @@ var ErrEmpty = errors.New("it has neither a genesis nor any block; check its add
 
 // Open is Refresh for a bucket that somebody has named, perhaps by mistake. It fails if nothing there is of this chain.
 // It returns the bucket's name, which a copy shares until a gateway starts on it, or zero if that is lost.
-func (b *Backup) Open(ctx context.Context) (name ledger.Hash, err error) {
-	if b.noted, err = b.archive.readEnd(ctx, endObject); err != nil { // first, since a gateway may be writing
-		return name, err
-	}
+func (b *Backup) Open(ctx context.Context) (name ledger.Hash, _ error) {
 	if unlisted, err := b.refresh(ctx); err != nil || unlisted != nil {
 		return name, cmp.Or(err, unlisted)
 	}

@@ -357,3 +357,21 @@ func TestAKeeperMendsTheOpeningBalancesAndTheSpareManifests(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatewayKnowsThatItsBucketWentFurtherThoughTheNewestObjectsAreGone(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(1, 1), newBucket()
+		_, n := s.live(t, in, 10)
+		n.growTo(30, time.Second)
+		time.Sleep(2 * relistInterval)
+		n.stop()
+		for _, name := range in.named(tailFolder)[1:] {
+			require.NoError(t, in.Delete(t.Context(), name))
+		}
+		x, _ := s.live(t, in, 10)
+		time.Sleep(2 * relistInterval)
+		require.EqualValues(t, 10, x.Backup().Top())
+		require.EqualValues(t, 30, x.Backup().Reached())
+		require.EqualValues(t, 30, NewBackup(in, s.genesis).refreshed(t).Reached(), "the note must not be lowered")
+	})
+}

@@ -16,6 +16,7 @@ package archive
 //	rivals/end                        like end: where an operator last had the bucket end
 //	rivals/segments/FIRST/...         its segments, if an operator set them aside (rivals.go); nothing reads them
 //	snapshots/HEIGHT-HASH/piece-N     the accounts after that block, as peers send them (snapshots.go)
+//	snapshots/HEIGHT-HASH/mandate     that of the block's turn, if the gateway knew it (mandate.go)
 //	snapshots/HEIGHT-HASH/manifest    signed head | list of each piece's length:u32
 //	links/BASE_HEIGHT                 the links of some final anchors from there on, as peers send them; the last one grows (links.go)
 //	addresses                         the members' signed address records, as package peer encodes them (addresses.go)

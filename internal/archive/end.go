@@ -38,7 +38,8 @@ func (a *Archive) readEnd(ctx context.Context, name string) (height uint64, _ er
 	return height, nil
 }
 
-// An endWriter keeps the note at most relistInterval behind the tail.
+// An endWriter keeps the note at most relistInterval behind the tail. It never lowers it: blocks that the bucket has lost may be
+// in another copy.
 type endWriter struct {
 	*Archive
 	written time.Time
@@ -47,7 +48,7 @@ type endWriter struct {
 
 func (w *endWriter) step(ctx context.Context) (worked bool, _ error) {
 	newest, found := w.backup.Newest()
-	if !found || newest.Height == w.noted || time.Since(w.written) < relistInterval || !w.backsUp() {
+	if !found || newest.Height <= max(w.noted, w.backup.noted.Load()) || time.Since(w.written) < relistInterval || !w.backsUp() {
 		return false, nil
 	}
 	err := w.bucket.Put(ctx, endObject, endNote(newest.Height))

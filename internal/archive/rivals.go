@@ -72,7 +72,7 @@ func (b *Backup) isSetAside(ctx context.Context, segment uint64) bool {
 }
 
 func (b *Backup) lowerEnd(ctx context.Context, fork uint64) error {
-	if b.noted >= fork {
+	if b.noted.Load() >= fork {
 		if err := b.archive.bucket.Put(ctx, endObject, endNote(fork-1)); err != nil {
 			return err
 		}

@@ -109,14 +109,15 @@ func (b *Backup) checkPiece(ctx context.Context, s *savedSnapshot, index uint32)
 type snapshotWriter struct {
 	*Archive
 	looked                time.Time
-	nextBatch, linksEpoch uint64    // see writeLinks
-	lastBatch             []byte    // as it was last written at nextBatch
-	balancesDue           time.Time // see writeBalances
+	nextBatch, linksEpoch uint64            // see writeLinks
+	lastBatch             []byte            // as it was last written at nextBatch
+	balancesDue           time.Time         // see writeBalances
+	mandates              []*ledger.Mandate // the last few that the chain's tip has had
 	balancesEpoch         uint64
 }
 
 func (w *snapshotWriter) step(ctx context.Context) (worked bool, err error) {
-	if w.config.Node == nil || w.backup.tail.Load() == nil || time.Since(w.looked) < relistInterval {
+	if w.noteMandate(); w.config.Node == nil || w.backup.tail.Load() == nil || time.Since(w.looked) < relistInterval {
 		return false, nil
 	}
 	unexchanged := w.exchangeAddresses(ctx)
@@ -170,6 +171,9 @@ func (w *snapshotWriter) writeNewest(ctx context.Context) error {
 		s.pieceBytes = append(s.pieceBytes, size(len(piece)))
 		return w.put(ctx, s.folder()+"/"+pieceName(len(s.pieceBytes)-1), piece)
 	})
+	if i := slices.IndexFunc(w.mandates, s.isUnder); err == nil && i >= 0 {
+		err = w.put(ctx, s.folder()+"/"+mandateObject, codec.Encode(w.mandates[i]))
+	}
 	if err == nil {
 		err = w.put(ctx, s.folder()+"/manifest", codec.Encode(s))
 	}

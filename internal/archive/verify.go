@@ -113,7 +113,7 @@ func (v *verifier) findEnd(ctx context.Context) error {
 			return err
 		}
 	}
-	v.Through = max(v.Top(), v.noted)
+	v.Through = max(v.Top(), v.noted.Load())
 	for _, o := range v.tail.Load().spoiled {
 		if o.Last > v.lastBlock() {
 			_ = v.note(damaged(o.name()))
@@ -209,11 +209,22 @@ func (v *verifier) checkRestore(ctx context.Context) error {
 		return nil
 	}
 	for _, lost := range v.headless {
-		if v.Bridge(ctx, lost.First-1, v.Report.Snapshots[0]) == nil {
+		if bridge := v.Bridge(ctx, lost.First-1, v.Report.Snapshots[0]); bridge == nil || !v.hasMandate(ctx, bridge.Heads[len(bridge.Heads)-1]) {
 			v.fault("nothing leads past the lost heads of blocks %d to %d, so a restore would stop there", lost.First, lost.Last)
 		}
 	}
 	return ctx.Err()
+}
+
+// hasMandate reports whether a chain that goes on from a head learns whose turn it is at the newest snapshot.
+func (v *verifier) hasMandate(ctx context.Context, from *ledger.Signed) bool {
+	height := v.Report.Snapshots[0]
+	at := v.Heads(ctx, chain.Span{First: height, Last: height})[0]
+	if from.Mandate != nil || at.Turn != from.Turn || at.Epoch != from.Epoch {
+		return true
+	}
+	mandate := v.Mandate(ctx, height)
+	return mandate != nil && (at.Epoch.Signers != v.tip.Signers.Hash() || mandate.Verify(v.ChainID, at.Epoch.Number, v.tip.Signers) == nil)
 }
 
 // A linked head is one that a batch of links has.

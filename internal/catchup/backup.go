@@ -23,6 +23,8 @@ type Backup interface {
 	// Snapshots never waits.
 	Snapshots() []chain.Snapshot
 	SnapshotPiece(ctx context.Context, height uint64, index uint32) ([]byte, error)
+	// Mandate returns that of the turn in which one of the Snapshots was made, or nil.
+	Mandate(ctx context.Context, snapshot uint64) *ledger.Mandate
 	// LinkBatches returns what Syncer.LinkBatch gave, from about a base height on.
 	LinkBatches(ctx context.Context, baseHeight uint64) [][]byte
 	ProveHistory(ctx context.Context, height, inHeaderAt uint64) ([]ledger.Hash, error)
@@ -57,7 +59,7 @@ func (s *Syncer) mayBeInBackup(r request) bool {
 		return s.backup != nil && r.height <= top
 	case kindTrace, kindLink: // a keeper that came back from its bucket has skipped heads that no other node has either
 		return s.backup != nil && r.height <= top && (helps || s.chain.FirstHead() > max(min(r.height, r.number), 1))
-	case kindPiece:
+	case kindPiece, kindMandate:
 		return s.backup != nil && slices.ContainsFunc(s.backup.Snapshots(), func(saved chain.Snapshot) bool { return saved.Height == r.height })
 	}
 	return helps && (r.kind == kindOffers || r.kind == kindLinks)
@@ -88,6 +90,10 @@ func (s *Syncer) serveBackup(ctx context.Context, from ledger.Key, r request) ([
 		case kindLink:
 			if link := s.backupLink(ctx, r); link != nil {
 				return codec.Encode(link), chargePerLinkBytes
+			}
+		case kindMandate:
+			if mandate := s.backup.Mandate(ctx, r.height); mandate != nil {
+				return codec.Encode(mandate), chargePerHeadBytes
 			}
 		case kindOffers:
 			return encodeOffers(s.backup.Snapshots()), 0
@@ -236,6 +242,8 @@ func (*diskBackup) Snapshots() []chain.Snapshot { return nil }
 func (*diskBackup) SnapshotPiece(context.Context, uint64, uint32) ([]byte, error) {
 	return nil, chain.ErrNotFound
 }
+
+func (*diskBackup) Mandate(context.Context, uint64) *ledger.Mandate { return nil }
 
 func (*diskBackup) LinkBatches(context.Context, uint64) [][]byte { return nil }
 

@@ -52,7 +52,7 @@ func (m *mandateSearch) consider(mandate *ledger.Mandate) error {
 // askTips is enough while the turn lasts, even if no node in reach has its first head.
 func (m *mandateSearch) askTips(ctx context.Context) {
 	_ = m.ask(ctx, question{ // the caller looks at what was found
-		request: request{kind: kindMandate},
+		request: request{kind: kindMandate, height: m.head.Height}, // a bucket has its snapshots' mandates
 		take: func(a answer) error {
 			mandate := new(ledger.Mandate)
 			if err := codec.Decode(a.reply, mandate); err != nil {

@@ -45,6 +45,11 @@ func (s *Syncer) Serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 	} else if err == nil && s.onlyArchived(r) {
 		return s.serveArchived(ctx, from, r)
 	}
+	if r.kind == kindMandate { // the tip may have gone on to a later turn
+		if reply, _ := s.serveBackup(ctx, from, r); len(reply) > 0 {
+			return reply, nil
+		}
+	}
 	reply, err := s.server.serve(ctx, from, call)
 	if len(reply) == 0 && err == nil {
 		reply, err = s.serveBackup(ctx, from, r)

@@ -193,8 +193,8 @@ func (r *ruin) backedUp() string {
 	defer running.Wait()
 	ctx, stop := context.WithCancel(r.t.Context())
 	defer stop()
+	r.Tell(blocks, last) // first, since a chain that is writing one snapshot passes over the next
 	running.Go(func() { _ = blocks.Run(ctx) })
-	r.Tell(blocks, last)
 	require.Eventually(r.t, func() bool { return len(blocks.Snapshots()) > 0 && blocks.Snapshots()[0].Height == last-1 }, 5*time.Minute, 10*time.Millisecond)
 	running.Go(func() { _ = keeper.Run(ctx, nil) })
 	require.Eventually(r.t, func() bool {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -62,13 +63,12 @@ func (l *links) Code(c *codec.Codec) { codec.List(c, (*[]finality.Link)(l), 100)
 
 func TestLinksLeadPastLostHeadsAndNoFlagPassesOverASoundSnapshot(t *testing.T) {
 	r := newRuin(t)
-	r.Grow(80).Amend(func(s *ledger.Settings) { *s = *r.Chain().Tip().Settings }) // so that a mandate follows
 	dir, survey := r.copyOf(r.backedUp(), "segments/000000000000", "spares"), Survey{Lost: []string{ana, bo, producer, gateway}, GiveUpAfter: 3}
 	survivor := r.survivor(producer, 3)
 	survivor.buckets = []string{dir}
 	survivor.refuses("segments/000000000000", survey)
 
-	var batch links
+	var batch links // the turn began among the lost heads, so only the snapshot has its mandate
 	for heights := []uint64{0, 1, 2, 70, 75}; len(heights) > 1; heights = heights[1:] {
 		link, err := finality.NewLink(r.Chain(), heights[1], heights[0])
 		require.NoError(t, err)
@@ -78,6 +78,14 @@ func TestLinksLeadPastLostHeadsAndNoFlagPassesOverASoundSnapshot(t *testing.T) {
 	r.post(r.Anchor(70))
 	r.post(r.Anchor(75))
 	require.NoError(t, bucket.Folder{FS: vfs.Default, Dir: dir}.Put(t.Context(), "links/000000000001", codec.Encode(&batch)))
+	mandates, _ := filepath.Glob(filepath.Join(dir, "snapshots", "*", "mandate"))
+	bare, _ := filepath.Rel(dir, mandates[0])
+	for in, isWhole := range map[string]bool{dir: true, r.copyOf(dir, bare): false} {
+		options := archive.Options{Bucket: bucket.Folder{FS: vfs.Default, Dir: in}, Lost: []chain.Span{{First: 1, Last: 63}}}
+		report, err := archive.Verify(t.Context(), options, ledger.Key{}, r.Genesis, true)
+		require.NoError(t, err)
+		require.Equal(t, isWhole, len(report.Faults) == 0, report.Faults)
+	}
 	survivor = r.survivor(producer, 3)
 	survivor.buckets, survey.GiveUpAfter = []string{dir}, 0
 	survivor.writes(129, survey)

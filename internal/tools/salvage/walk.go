@@ -267,11 +267,20 @@ func leadsOn(tip *ledger.Tip) func(*ledger.Signed) bool {
 	}
 }
 
+// addMandate reports whether a mandate, which may be nil, is that of the last head's turn.
+func (d *disk) addMandate(mandate *ledger.Mandate) bool {
+	last := d.Chain.LastHead()
+	return mandate != nil && mandate.Verify(last.Genesis.ChainID(), last.Epoch.Number, last.Signers) == nil && d.Chain.AddMandate(mandate) == nil
+}
+
 var errUnusable = errors.New("the snapshot cannot be used without it")
 
 // install returns ErrStale or ErrInvalid if the snapshot is damaged, and errUnusable if it may be sound.
 func (d *disk) install(ctx context.Context, from *openBucket, height uint64) error {
 	install, err := d.Chain.BeginInstall(height)
+	if errors.Is(err, chain.ErrNoMandate) && d.addMandate(from.Mandate(ctx, height)) {
+		install, err = d.Chain.BeginInstall(height)
+	}
 	if errors.Is(err, chain.ErrNoMandate) {
 		return fmt.Errorf("the head with the producer's mandate is lost: %w", errUnusable)
 	} else if err != nil {
