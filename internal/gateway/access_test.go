@@ -193,6 +193,7 @@ func TestAChangeOfKeysEndsTheOldPassesForGood(t *testing.T) {
 		want := slices.Repeat([]string{api.CodeNeedsPass}, 3)
 		want[i+1] = ""
 		require.Equal(t, want, codes(first, second, third))
+		require.Equal(t, []string{api.CodeNeedsPass}, codes(under(uint32(i+1), bob)), "anyone can sign for the present generation")
 	}
 	require.Equal(t, api.CodeKeysChanged, s.send(w.pay(alice, bob, 0, func(p *ledger.Payment) { p.Amount = 1 << 40 }), "").Code, "the old key must not learn the balance")
 }
