@@ -28,3 +28,5 @@ We then set the producer back to k = 1 only if it had not proposed at all. The t
 **Cost.** None in the calm, and none at a hand-off with k = 1, but for one certificate to each signer at each heartbeat while a locked block is fetched. On a network far slower than its slack, a producer may need up to three turns of its own to learn how long to wait for locks.
 
 **The simulator's limit.** Two seeds failed only because it wanted three windows of blocks within 60 s, whatever the slack. With a slack of 10 s each liar's turn rightly takes 5 s, and their traces show a block at once in every honest turn. The limit is now the longer of 60 s and the bound on the first block, which is unchanged. A tester wrote that change, and the fixer checked it against both traces.
+
+**What was run with the new rules.** 52,000 fresh seeds passed, on two builds with the same rules. Half had a window of heights, and the rest were from the plain, paced and mishap ranges. They began at 910,000,000 and 920,000,000 within each range. Every drill in simulated time met its targets, which include the calm wait. The new test fails in all 24 of its cases on e266838b.
