@@ -285,20 +285,23 @@ func TestALoweredFeeIsPaidAtOnceAndARefusalHoldsNoPaymentUp(t *testing.T) {
 }
 
 func TestOnlyOneOfAWalletsHoldsPaysForANewPocket(t *testing.T) {
-	for _, calls := range []int{1, 5} {
+	for calls, stall := range map[int]time.Duration{1: 20 * time.Second, 2: 20 * time.Second, 4: 0} {
 		withPesosUnder(t, ledger.NewestRuleVersion, func(r *rig) {
-			stalled := r.Gateway(keeping)
-			time.AfterFunc(20*time.Second, func() { stalled.Play(nil) })
+			stalled := r.Gateway(nil)
+			if stall > 0 {
+				stalled.Play(keeping)
+				time.AfterFunc(stall, func() { stalled.Play(nil) })
+			}
 			wallet, before := r.walletOf(ana, stalled), r.balance(ana)
 			wallet.LimitFee(500)
 			var holding sync.WaitGroup
 			for range calls {
 				holding.Go(func() {
-					_, _ = wallet.SendAll(r.within(5*time.Minute), slices.Repeat([]client.Payment{holdIn(forBo, 10, time.Hour)}, 5/calls), client.Options{})
+					_, _ = wallet.SendAll(r.within(5*time.Minute), slices.Repeat([]client.Payment{holdIn(forBo, 10, time.Hour)}, 4/calls), client.Options{})
 				})
 			}
 			holding.Wait()
-			require.EqualValues(r, 5*(10+2*pesoFee)+2*pesoReserve, before-r.balance(ana))
+			require.EqualValues(r, 4*(10+2*pesoFee)+2*pesoReserve, before-r.balance(ana))
 		})
 	}
 }
