@@ -245,10 +245,11 @@ func (o *office) exits(status int, err error) {
 func TestCancellingAPayoutByItsNameEndsEachOfItsRowsAndNoOthers(t *testing.T) {
 	for _, rows := range []string{"ANN,5,inv-1\nANN,7,inv-2\n", "ANN,5,\nANN,7,\n", "ANN,5,inv-1\nANN,7,\n"} {
 		o := newOffice(t)
-		o.strand(rows, "--ref january")
+		deliver := o.strand(rows, "--ref january")
 		o.strand("BOB,100,inv-3\n", "--ref february")
 		for range 2 {
 			require.NoError(t, o.run("cancel --ref january"))
+			deliver()
 			o.exits(exitRejected, o.pay(rows, "--ref january"))
 		}
 		require.ErrorContains(t, o.pay(rows+"ANN,9,inv-4\n", "--ref january"), "was cancelled")

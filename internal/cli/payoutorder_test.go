@@ -53,9 +53,9 @@ func TestTwoPeopleApproveOnePayoutOffline(t *testing.T) {
 	writeWages := func(name string, count int) {
 		file := new(strings.Builder)
 		for i := range count {
-			fmt.Fprintf(file, "%s,0.07,%d,wage-%[2]d\n", ledger.KeyOf(ledger.DevKey(uint64(30+i%30))).Address(), i)
+			fmt.Fprintf(file, "%s,0.07,%d\n", ledger.KeyOf(ledger.DevKey(uint64(30+i%30))).Address(), i%30) // a receiver's rows are equal, so they need no turns
 		}
-		s.write(name, "to,amount,memo,ref\n"+file.String())
+		s.write(name, "to,amount,memo\n"+file.String())
 	}
 	writeWages("wages.csv", rows)
 	writeWages("early.csv", 10)
