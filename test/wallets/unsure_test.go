@@ -182,6 +182,10 @@ func (r *rig) everyQuestion() map[string]question {
 			receipt, err := c.Receipt(ctx, paid.ID, "")
 			return summed(err, func() any { return receipt.Height })
 		},
+		"ReceiptOf": func(ctx context.Context, c *client.Client) (any, error) {
+			receipt, err := c.ReceiptOf(ctx, dev(1), paid.ID, "")
+			return summed(err, func() any { return receipt.Height })
+		},
 		"History": func(ctx context.Context, c *client.Client) (any, error) {
 			page, err := c.History(ctx, dev(1), client.HistoryQuery{})
 			return summed(err, func() any { return len(page.Transfers) })
@@ -365,6 +369,9 @@ func (r *rig) everyQuestion() map[string]question {
 				return "no refs", nil
 			}
 			return fates(err, outcomes...)
+		},
+		"CheckCloses": func(ctx context.Context, c *client.Client) (any, error) {
+			return "payable", stored(c).CheckCloses(ctx, 1)
 		},
 		"Publish": func(ctx context.Context, c *client.Client) (any, error) {
 			closed, err := c.NewWallet(ledger.DevKey(6), nil).Publish(ctx) // which has sent nothing
