@@ -9,7 +9,7 @@
 
 Both were built, since each covers what the other misses. The spare is in a folder apart, so that losing a segment's folder spares its heads.
 
-Only a node at block 0 shortens the depth at which it believes links, and only to the depth that the least `trace_blocks` gives. A node with blocks still waits for the heads of a forged anchor, and raises its alarms.
+Only a node that is starting shortens the depth at which it believes links, and only to the depth that the least `trace_blocks` gives. At first that took a node at block 0, which [was too narrow](bugs/bug-e266838b-restores-3.md). A node that has caught up still waits for the heads of a forged anchor, and raises its alarms.
 
 ## One reader
 

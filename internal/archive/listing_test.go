@@ -54,7 +54,7 @@ func TestAnUploadThatFailsLeavesNothingBehind(t *testing.T) {
 }
 
 func TestAnObjectThatTheServerCannotReadCostsOnlyItself(t *testing.T) {
-	for _, prefix := range []string{genesisObject, balancesObject, snapshotsFolder + "/000000000064", tailFolder, sparesFolder, span{1, 1}.folder() + "/manifest", endObject} {
+	for _, prefix := range []string{genesisObject, balancesObject, snapshotsFolder + "/000000000064", tailFolder, sparesFolder, span{1, 1}.folder() + "/manifest", endObject, nameObject} {
 		t.Run(prefix, func(t *testing.T) {
 			far(t, func(t *testing.T) {
 				s, in := tell(5, 1), newBucket()
@@ -65,9 +65,9 @@ func TestAnObjectThatTheServerCannotReadCostsOnlyItself(t *testing.T) {
 				time.Sleep(time.Minute)
 
 				names := slices.DeleteFunc(in.named(prefix), func(name string) bool { return strings.Contains(name, "piece") })
-				bad := names[len(names)-1]
+				bad, began := names[len(names)-1], time.Now()
 				in.onPut = func(name string) (bool, error) {
-					if name == bad {
+					if name == bad && (name != nameObject || time.Since(began) > time.Minute/2) { // a start writes the name
 						bad = ""
 					}
 					return false, nil
@@ -79,6 +79,7 @@ func TestAnObjectThatTheServerCannotReadCostsOnlyItself(t *testing.T) {
 					return data, nil
 				}
 				x, n := s.live(t, in, 2*SegmentBlocks+5)
+				require.True(t, x.Identity().IsRead)
 				require.Equal(t, prefix != tailFolder, x.Backup().IsListed(), "only the newest block's object may delay a restore")
 				n.growTo(4*SegmentBlocks+5, time.Second)
 				time.Sleep(time.Minute)

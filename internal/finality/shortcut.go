@@ -31,18 +31,19 @@ func shortcutDepth(tip *ledger.Tip, traceBlocks uint64) uint64 {
 
 func (r *rules) isDeep(baseHeight uint64) bool {
 	depth := r.shortcutDepth
-	if r.headsAreLost && r.tip.Height == 0 {
+	if r.headsAreLost {
 		depth = ledger.FinalDepth
 	}
 	return baseHeight <= r.fork.Tip().Height && r.fork.Tip().Height-baseHeight >= depth
 }
 
-// lostHeadsTimeout is how long an empty node waits for one anchor's heads before it judges every final anchor by its link, as it
+// lostHeadsTimeout is how long a node that starts waits for one anchor's heads before it judges every final anchor by its link, as it
 // would with the least TraceBlocks. If every node has lost its data, a hole in the buckets may have taken those heads for good.
+// That lasts until it has every anchored block, since it may first replay those below the hole.
 const lostHeadsTimeout = 30 * time.Second
 
 func (r *rules) noteLostHeads(check *ancestryCheck) {
-	r.headsAreLost = r.headsAreLost || r.tip.Height == 0 && r.now.Sub(check.opened) >= lostHeadsTimeout
+	r.headsAreLost = r.headsAreLost || r.isRestoring() && r.now.Sub(check.opened) >= lostHeadsTimeout
 }
 
 // maySkip reports whether a link alone may decide the awaited anchor: its head was pruned, or it is above the
@@ -184,3 +185,6 @@ func (v *View) Shortcut(from uint64) (blocks []Block) {
 	}
 	return slices.Clip(blocks)
 }
+
+// isRestoring reports whether the node is empty, or has yet to judge every anchor since its start.
+func (r *rules) isRestoring() bool { return r.tip.Height == 0 || !r.settled }

@@ -269,3 +269,22 @@ func TestARecordThatHidesInALinkStopsNoLinkFromBeingKept(t *testing.T) {
 	eventually(t, func() bool { return len(tr.Links(3, 100, 1<<20)) > 0 }) // all are written together
 	require.Len(t, tr.Links(1, 100, 1<<20), 3)
 }
+
+func TestANodeThatStartsBelowLostHeadsGoesByLinksHoweverFarItReplays(t *testing.T) {
+	w, _ := oldAnchors(t)
+	for _, c := range []struct {
+		tip            uint64
+		settled, skips bool
+	}{{0, true, true}, {5, false, true}, {5, true, false}} {
+		r := w.newNode(c.tip).rules
+		r.shortcutDepth, r.settled, r.next = 1000, c.settled, anchorPosition{baseHeight: 3}
+		check := r.startAncestryCheck(w.honest.Anchor(6), true, ledger.Key{})
+		r.now = r.now.Add(lostHeadsTimeout - time.Millisecond)
+		r.noteLostHeads(check)
+		require.False(t, r.maySkip(check))
+		r.now = r.now.Add(time.Millisecond)
+		r.noteLostHeads(check)
+		r.tip, r.settled = w.newNode(5).rules.tip, true
+		require.Equal(t, c.skips, r.maySkip(check), "%+v", c)
+	}
+}

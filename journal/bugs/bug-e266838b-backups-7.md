@@ -6,6 +6,6 @@
 
 **Cause.** Anchors within `trace_blocks` were judged only by their heads, of which that manifest had the only copy. Proofs from the bucket used merged indexes only on long chains, and never the links.
 
-**Fix.** The spare manifest gives the heads, and the transfers too. An empty node that has waited 30 s for one anchor's heads judges every final anchor by its link. The bucket proves history by whatever it has. See [What a whole bucket is](../what-a-whole-bucket-is.md).
+**Fix.** The spare manifest gives the heads, and the transfers too. A starting node that has waited 30 s for one anchor's heads judges every final anchor by its link. The bucket proves history by whatever it has. See [What a whole bucket is](../what-a-whole-bucket-is.md).
 
 **Tests.** `TestARestoreEndsInPaymentsWhateverBecameOfOneSegmentsHeads`.
