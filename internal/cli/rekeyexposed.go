@@ -29,19 +29,22 @@ func (r replacement) drops(key ledger.Key) bool {
 	return !slices.Contains(r.staying, key) && (r.isVague || slices.ContainsFunc(r.outgoing, func(p ledger.Policy) bool { return slices.Contains(p.Keys, key) }))
 }
 
-// refuseExposed fails if keys that a change replaces would keep some power over the owner's money, which no rule can take from them.
+// refuseExposed fails if keys that a change replaces would keep some power, which no change of keys can take from them.
 func refuseExposed(ctx context.Context, cmd *cobra.Command, c *client.Client, named account, keys client.Keys, order *ledger.KeyOrder) error {
 	const patience, advice = time.Minute, "--leave-exposed makes the change all the same, and if a key is stolen, add it at once"
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	r, err := newReplacement(ctx, c, named, keys, order)
-	var accounts, pockets []string
+	var followers, accounts, pockets []string
 	if err == nil && (r.isVague || len(r.outgoing) > 0) {
-		if accounts, err = r.otherAccounts(ctx, cmd, c); err == nil {
+		if followers, err = r.followers(ctx, c); err == nil {
+			accounts, err = r.otherAccounts(ctx, cmd, c)
+		}
+		if err == nil {
 			pockets, err = r.pockets(ctx, c)
 		}
 	}
-	switch exposed := slices.Concat(accounts, pockets); {
+	switch exposed := slices.Concat(followers, accounts, pockets); {
 	case len(exposed) > 0:
 		return fmt.Errorf("nothing was signed, since the keys that are being replaced would still control:\n  %s\n%s", strings.Join(exposed, "\n  "), advice)
 	case errors.Is(err, client.ErrNeedsPass): // drafting needs no key
@@ -78,6 +81,20 @@ func newReplacement(ctx context.Context, c *client.Client, named account, keys c
 		}
 	}
 	return r, nil
+}
+
+// followers names the outgoing keys that the settings of a private network let read everything.
+func (r replacement) followers(ctx context.Context, c *client.Client) (exposed []string, _ error) {
+	settings, err := c.Settings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range settings.Additions().Privacy.Followers {
+		if !slices.Contains(r.staying, key) && slices.ContainsFunc(r.outgoing, func(p ledger.Policy) bool { return slices.Contains(p.Keys, key) }) {
+			exposed = append(exposed, fmt.Sprintf("as a follower, the reading of the whole ledger. Have the signers approve `quillway settings propose --remove-follower %s`.", key.Address()))
+		}
+	}
+	return exposed, nil
 }
 
 // otherAccounts names those of the owner's, in other currencies, in which an outgoing policy has a role. One that has never been paid

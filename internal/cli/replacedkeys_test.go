@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -107,4 +108,12 @@ func TestAChangeOfKeysNamesWhatTheReplacedOnesWouldKeep(t *testing.T) {
 		refusal := s.quillway(1, "rekey "+dollars+" --spender dev:33 --master dev:32")
 		require.Contains(t, refusal, strings.TrimSpace(s.quillway(0, "pocket address me dev:53 --takers dev:31")))
 	}
+}
+
+func TestAChangeOfKeysNamesAReplacedKeyThatIsAFollower(t *testing.T) {
+	t.Parallel()
+	s := withMoney(t, func(o *devnet.Options) { o.Private = true })
+	follower := fmt.Sprint("dev:", ledger.DevFollower)
+	s.quillway(0, "send "+follower+" 50USD --from dev:20")
+	require.Contains(s, s.quillway(1, "rekey "+follower+" --spender dev:31 --new-master dev:31"), "--remove-follower "+s.address(follower))
 }

@@ -280,6 +280,13 @@ func (req *request) absence(refusal error) error {
 
 var errOwnReturns = api.NewProblem(api.CodeNotAllowed, "on a private network gateways send the returns themselves, since nobody signs one")
 
+// Which of these refusals a transfer gets shows whether its receiver is open. Anyone can make a key, so a sender that has never been
+// paid gets errNeverPaid for all.
+var (
+	dependOnReceiver = []string{api.CodeInsufficientFunds, api.CodeBelowReserve, api.CodeNotOpened}
+	errNeverPaid     = api.NewProblem(api.CodeInsufficientFunds, "the sender has never been paid")
+)
+
 // concealRefusals keeps a forger from learning an account's balance, nonce or freeze from what his transfers are refused for.
 // Only one that its account's keys have signed gets a reason that depends on the account.
 func (req *request) concealRefusals(lookups []*lookup) {
@@ -295,6 +302,8 @@ func (req *request) concealRefusals(lookups []*lookup) {
 		default:
 			if refusal := req.refuseStranger(t); refusal != nil {
 				*l = l.concealedBy(refusal)
+			} else if l.refusal != nil && slices.Contains(dependOnReceiver, l.refusal.Code) && req.records()(t.From()).Empty() {
+				l.refusal = errNeverPaid
 			}
 			req.yieldIfDue()
 		}

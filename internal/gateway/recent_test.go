@@ -116,3 +116,21 @@ func TestAStreamEndsIfItsGatewayMissesAReorgThatTookEveryAnchor(t *testing.T) {
 		s.impatient().live = append(s.live, s)
 	}))
 }
+
+func TestASenderThatWasNeverPaidCannotTellWhoIsACustomer(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []func(*ledger.Genesis){
+		func(g *ledger.Genesis) { g.Settings.Reserve = 100 },
+		func(g *ledger.Genesis) { g.Settings.SetOpeners(0, []ledger.Key{key(employer)}) },
+	} {
+		w := newWorld(t, private, limit)
+		s := w.open()
+		w.seal()
+		probe := func(to uint64) []string {
+			refusal := s.settle().send(w.pay(nobody, to, 0, func(p *ledger.Payment) { p.Amount = 1 }), "")
+			return []string{refusal.Code, refusal.Detail}
+		}
+		require.Equal(t, api.CodeInsufficientFunds, probe(alice)[0])
+		require.Equal(t, probe(alice), probe(nobody+1))
+	}
+}
