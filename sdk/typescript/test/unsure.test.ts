@@ -128,6 +128,11 @@ const questions: Record<string, Question> = {
   prepare: async (c, until) => (await stored(c)).prepare({ to: payee, ...until }),
   send: async (c, until) => fates(await c.wallet(newcomer).send(food, until)),
   closeRefs: async (c, until) => fates(...(await c.wallet(newcomer).closeRefs("refused", [food.ref], until))),
+  checkCloses: (c, until) =>
+    c
+      .wallet(newcomer)
+      .checkCloses(1, until)
+      .then(() => "payable"),
   newRef: async (c, until) => (await c.wallet(newcomer).newRef(until)).split("-")[2],
   newRefund: (c, until) => c.wallet(PrivateKey.dev(26)).newRefund(fed.id, until),
   usesRefs: async (c, until) => [await c.wallet(newcomer).usesRefs(until)],
