@@ -287,7 +287,12 @@ func TestALoweredFeeIsPaidAtOnceAndARefusalHoldsNoPaymentUp(t *testing.T) {
 func TestOnlyOneOfAWalletsHoldsPaysForANewPocket(t *testing.T) {
 	for calls, stall := range map[int]time.Duration{1: 20 * time.Second, 2: 20 * time.Second, 4: 0} {
 		withPesosUnder(t, ledger.NewestRuleVersion, func(r *rig) {
-			stalled := r.Gateway(nil)
+			stalled := r.Gateway(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+				if request.Method == http.MethodPost {
+					time.Sleep(100 * time.Millisecond) // so that the calls do overlap
+				}
+				return false
+			})
 			if stall > 0 {
 				stalled.Play(keeping)
 				time.AfterFunc(stall, func() { stalled.Play(nil) })
