@@ -47,10 +47,11 @@ func (w *Wallet) noteDate(date time.Time, isNewest bool) {
 // may speak for the device's. It cannot speak for more. The caller holds w.mu.
 func (w *Wallet) noteProof(read accountRead, isNewest bool) {
 	date := read.Proof.Header.Time()
-	if !read.repliedAt.IsZero() {
-		date, isNewest = time.UnixMilli(max(date.UnixMilli(), min(read.repliedAt.UnixMilli(), time.Now().UnixMilli()))), true
+	if now := time.Now(); !read.repliedAt.IsZero() { // it replaces the earlier dating, which a step of the device's clock has moved too
+		w.dated = dating{time.UnixMilli(max(date.UnixMilli(), min(read.repliedAt.UnixMilli(), now.UnixMilli()))), now, true}
+	} else {
+		w.noteDate(date, isNewest)
 	}
-	w.noteDate(date, isNewest)
 }
 
 // chainTimeAt is the date from which a payment that was ordered at a time counts. The caller holds w.mu.

@@ -46,10 +46,9 @@ func (w *Wallet) ordersFor(payments []Payment, options Options) []*order {
 }
 
 // refusesAsReused is for orders whose refs have all paid other terms. That is an error if it was so when their call began, and the
-// wallet had only failed to know; but one with a journal reports whatever it has signed. It is always an error for a refund, which
+// wallet had only failed to know. It is always an error for a refund, which
 // has lost only its number.
 func (w *Wallet) refusesAsReused(orders []*order, began time.Time) bool {
-	_, isJournal := w.store.(Journal)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return !slices.ContainsFunc(orders, func(o *order) bool {
@@ -57,7 +56,7 @@ func (w *Wallet) refusesAsReused(orders []*order, began time.Time) bool {
 			return false
 		}
 		_, isRefund := RefundedID(o.paying.Memo())
-		return !isRefund && (isJournal || o.use.Time.After(w.chainTimeAt(began)))
+		return !isRefund && o.use.Time.After(w.chainTimeAt(began))
 	})
 }
 

@@ -46,6 +46,7 @@ export class Clock {
    */
   noteProof(dateMs: number, isNewest: boolean, repliedAtMs: number | undefined, at = instant()): this {
     if (repliedAtMs === undefined) return this.noteDate(dateMs, isNewest, at);
+    this.#dated = undefined; // a step of the device's clock has moved it too
     return this.noteDate(Math.max(dateMs, Math.min(repliedAtMs, at.wallMs)), true, at);
   }
 

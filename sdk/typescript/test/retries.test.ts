@@ -116,6 +116,13 @@ describe("a wallet", { concurrency: 4 }, () => {
     assert.ok(reached((await wallet.send({ ref: "order 😀", to, amount: RESERVE }, patient)).status));
   });
 
+  it("takes a step of its device's clock back at the next proof", () => {
+    const before = { monotonicMs: 0, wallMs: 1_000_000 };
+    const after = { monotonicMs: 1000, wallMs: 4_601_000 };
+    const clock = new Clock(10_000).noteProof(1_000_000, true, 1_000_000, before);
+    assert.equal(clock.noteProof(1_001_000, true, 1_001_000, after).chainMs(after), 1_001_000);
+  });
+
   it("counts the time that its device has slept", () => {
     const clock = new Clock(10_000);
     const ordered = { monotonicMs: performance.now() + 1000, wallMs: Date.now() + 1000 };
