@@ -42,3 +42,17 @@ func TestAClerkWithNoKeysReconciles(t *testing.T) {
 	require.NoError(t, o.run("reconcile"))
 	require.ErrorContains(t, o.run("reconcile --publish"), "cannot sign")
 }
+
+func TestNoRowIsPaidAgainBesideAPublishedOneWhoseTermsAreUnseen(t *testing.T) {
+	o := newOffice(t)
+	require.NoError(t, o.pay("ANN,50,\n", "--ref january"))
+	o.moveTo(o.Refound(o.Seal()))
+	require.NoError(t, o.run("reconcile --publish"))
+	require.NoError(t, o.pay("ANN,50,\nANN,3,\n", "--ref january --dry-run"), "the machine with the record goes on")
+	o.loseRecord()
+	require.ErrorContains(t, o.pay("ANN,9,\nANN,50,\n", "--ref january --record-checked"), "cannot see for which row")
+	require.ErrorContains(t, o.pay("ANN,50,\n", "--ref renamed"), "--record-checked")
+	o.annHas(50)
+	require.NoError(t, o.pay("ANN,9,\n", "--ref february --record-checked"))
+	o.annHas(59)
+}

@@ -32,9 +32,12 @@ func (b *Book) CloseOf(text string) (e client.Entry, isClosed bool) {
 }
 
 // rejects is false for the close which only says that an earlier release paid its ref.
-func rejects(t ledger.Transfer) bool {
+func rejects(t ledger.Transfer) bool { return t.IsClose() && !hidesTerms(t) }
+
+// hidesTerms is true of that close. A book has it for a ref only if it lacks the payment, as on a refounded network.
+func hidesTerms(t ledger.Transfer) bool {
 	_, wasPaid := client.PaidEarlier(t)
-	return t.IsClose() && !wasPaid
+	return wasPaid
 }
 
 // closeOf returns the reason to pass on from the close of a ref, or nothing if the ref is not closed.
@@ -56,7 +59,7 @@ func (p *Past) isPaid(text string) bool {
 // Learn takes what this machine has signed, and the book, which may be nil. It finds all that the book has of the payout, whether or
 // not the file has it, and numbers the rows. It keeps the map.
 func (p *Past) Learn(signed map[string]ledger.Transfer, book *Book, rows []Row) {
-	p.Signed, p.Book = signed, book
+	p.Signed, p.Book, p.unseen = signed, book, map[ledger.Key]string{}
 	p.Overruled, p.paidElsewhere, p.endings, p.unknown = map[string]ledger.Transfer{}, map[string]bool{}, map[ledger.Key]string{}, nil
 	if book != nil && len(book.ByRef) > 0 {
 		p.unknown = maps.Clone(book.ByRef)
@@ -130,8 +133,11 @@ func (p *Past) learnOthers(rows []Row) {
 		address := to.Address()
 		for number := 1; number <= count; number++ {
 			text := numberedRef(p.Name, address, number)
-			if _, isUsed := p.Book.Use(text); isUsed || p.Signed[text] != nil {
+			if e, isUsed := p.Book.Use(text); isUsed || p.Signed[text] != nil {
 				count++
+				if own := p.Signed[text]; isUsed && hidesTerms(e.Transfer) && (own == nil || own.HasRef()) {
+					p.unseen[to] = text
+				}
 				if learn(text); p.endings[to] == "" {
 					p.endings[to] = p.closeOf(text)
 				}

@@ -42,6 +42,7 @@ type Past struct {
 
 	paidElsewhere map[string]bool             // the refs in Signed that only the book has
 	endings       map[ledger.Key]string       // the reason of a close among a receiver's numbers
+	unseen        map[ledger.Key]string       // one of a receiver's numbers that has paid terms which nothing here shows
 	unknown       map[ledger.Ref]client.Entry // the named refs that this machine has no text for
 }
 
@@ -63,6 +64,9 @@ type Doubt struct {
 
 // String describes the payment.
 func (d Doubt) String() string {
+	if id, isHidden := client.PaidEarlier(d.Transfer); isHidden {
+		return fmt.Sprintf("any line: paid with the id %s, on terms that this machine cannot see", id)
+	}
 	return fmt.Sprintf("line %d: paid on %s, with the memo %q and the id %s", d.Line, d.Time.UTC().Format(ledger.TimeLayout), d.Transfer.Memo(), d.ID)
 }
 
@@ -85,6 +89,10 @@ func (p *Past) Judge(rows []Row, currency ledger.Currency) ([]Doubt, error) {
 			"Put the rows that are still owed, and no others, in a file with a new --ref", p.closedName(), cancellation.Time.UTC().Format(ledger.TimeLayout)))
 	case !p.Book.IsVouched:
 		return nil, ErrUnvouched
+	}
+	if i := slices.IndexFunc(fresh, func(row *Row) bool { return row.numbered && p.unseen[row.To] != "" }); i >= 0 {
+		return nil, atLine(fresh[i].Line, fmt.Errorf("%q was paid, but this machine cannot see for which row, so it may have been this one. Nothing was sent. "+
+			"Run the file on the machine that has the record, or put the rows that are still owed, and no others, in a file with a new --ref", p.unseen[fresh[i].To]))
 	}
 	doubts := p.doubtsOf(fresh)
 	if len(doubts) == 0 || p.IsChecked {
@@ -143,6 +151,8 @@ func (p *Past) doubtsOf(fresh []*Row) (doubts []Doubt) {
 		t := e.Transfer
 		if line := cmp.Or(lines[terms{to: t.To(), amount: t.Amount()}], lines[terms{to: t.To()}]); line != 0 && t.Kind() == ledger.Pay && !t.IsClose() && !p.IsOther(e.ID) {
 			doubts = append(doubts, Doubt{line, e})
+		} else if hidesTerms(t) && !p.IsOther(e.ID) { // it may have had any row's terms
+			doubts = append(doubts, Doubt{fresh[0].Line, e})
 		}
 	}
 	slices.SortFunc(doubts, func(a, b Doubt) int {
