@@ -189,8 +189,10 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Draining a backlog with quick blocks](draining-quick-blocks.md)
 - [An election hands the turn over](elections-with-no-gap.md)
 - [Every node keeps every block's hash](every-hash.md)
+- [Each nonce needs a source at hand](explained-nonces.md)
 - [Nodes hush the peers that they do not need](fewer-frames.md)
 - [Following the recovery guide](following-the-recovery-guide.md)
+- [Freezes take turns](freezes-take-turns.md)
 - [A gateway at twenty blocks a second](gateway-at-quick-blocks.md)
 - [Gathering approvals](gathering-approvals.md)
 - [Measuring the wait through half-working faults](half-working.md)
@@ -217,6 +219,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [The work that CI refused](refused-work.md)
 - [Replaying a seed](replaying-a-seed.md)
 - [Replicas pay by refs on the chain](replicas-pay-by-refs.md)
+- [When replicas reject an order, and when it waits](replicas-reject-and-wait.md)
 - [What a wallet may do unasked](retries-closes-and-deadlines.md)
 - [Room for parallel work](room-for-parallel-work.md)
 - [Every whole run of the checks](runs-of-the-checks.md)

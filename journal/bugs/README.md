@@ -767,11 +767,16 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [An approved payout paid a receiver that was frozen after the draft](bug-e266838b-K10.md)
 - [A payout that was cancelled on another machine went on with its pending rows](bug-e266838b-K12.md)
 - [bucket verify passed a copy that lacked its newest objects](bug-e266838b-K13.md)
+- [A refusal showed a stranger whether a nonce or ref was used](bug-e266838b-K15.md)
+- [A thief could pin a false address on a node for good](bug-e266838b-K17.md)
+- [A credit that failed only at the commit held up all later deposits](bug-e266838b-K18.md)
 - [Anchors and bids stopped beside a healthy spare Bitcoin node](bug-e266838b-K19.md)
 - [The loser's keeper fetched the losing chain back from its bucket](bug-e266838b-K25.md)
 - [Nobody could approve between a notice and its change](bug-e266838b-K28.md)
 - [A mistaken rollback destroyed a signer's votes](bug-e266838b-K3.md)
 - [A row that said `pesos` paid dollars](bug-e266838b-K4.md)
+- [Two commands did not say what they were waiting for](bug-e266838b-K45.md)
+- [A replaced key kept powers that nobody had told its owner of](bug-e266838b-K5.md)
 - [With no right to delete, a bucket stopped being a backup](bug-e266838b-K8.md)
 - [The simulator's blocks took any backlog](bug-e266838b-Q18.md)
 - [A restore skipped blocks that only the votes had, and then deleted them](bug-e266838b-backups-1.md)
@@ -795,6 +800,8 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [In such a currency, one free transfer had honest producers deposed with no end](bug-e266838b-core-2.md)
 - [`quillway status` exited with 0, however far statuses lagged the base chain](bug-e266838b-core-3.md)
 - [A gateway said anchored of an anchor that its own base node had dropped](bug-e266838b-core-4.md)
+- [`rekey` did not say that a replaced key was still a follower](bug-e266838b-doors-1.md)
+- [A stranger could learn whether an address was a customer's](bug-e266838b-doors-2.md)
 - [A payment that left just the reserve, and then a close, made every pool spin for good](bug-e266838b-inputs-1.md)
 - [Small payments to an account with unfunded bulk transfers stopped blocks for a minute](bug-e266838b-inputs-2.md)
 - [A gateway said that no block had a row which it had confirmed](bug-e266838b-inputs-3.md)
@@ -802,6 +809,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Transfers that cost nothing made honest producers lose turn after turn](bug-e266838b-inputs-6.md)
 - [The audit passed a chain on which a ref was paid twice](bug-e266838b-k47.md)
 - [On a private network with openers, an admitted account could not be paid](bug-e266838b-keys-1.md)
+- [A replica with the firm's next key rejected customers' changes of keys](bug-e266838b-keys-10.md)
 - [A follower who was named by her link got her stolen key listed](bug-e266838b-keys-11.md)
 - [Any customer learnt which agent another had held money for](bug-e266838b-keys-12.md)
 - [On a private network, `rekey --wait final` never ended](bug-e266838b-keys-13.md)
@@ -830,10 +838,13 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [last-balances called a sound disk damaged](bug-e266838b-ledgered-13.md)
 - [With `allow_stale=true` and no token, old answers had no mark](bug-e266838b-ledgered-2.md)
 - [A rolling restart beside a signer with no link to the gateways stopped new wallets](bug-e266838b-ledgered-9.md)
+- [Replicas never paid once their book lacked a million transfers](bug-e266838b-limits-1.md)
+- [The TypeScript wallet could not pay once its book had 2 GiB](bug-e266838b-limits-2.md)
 - [A gateway kept up to 8 GB of bulk transfers that had ended unpaid](bug-e266838b-limits-3.md)
 - [A wait by id for a bulk transfer kept 124 kB, and was charged 1.5 kB](bug-e266838b-limits-4.md)
 - [A small bulk transfer with its outcome filled in crashed a gateway](bug-e266838b-limits-5.md)
 - [A bulk transfer of one row with its outcome filled in stopped all payments](bug-e266838b-limits-6.md)
+- [Replicas paid no later order once 65,536 were set aside](bug-e266838b-limits-7.md)
 - [At gateways that had lost their base node, a wallet could not pay a named ref](bug-e266838b-marks-1.md)
 - [After a switch to rule version 4, final at one gateway was followed by anchored at another](bug-e266838b-marks-2.md)
 - [Through a tie on the base chain, a gateway refused statuses and stayed ready](bug-e266838b-marks-4.md)
@@ -860,29 +871,58 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [On a second machine, next month's rent passed for paid](bug-e266838b-payouts-7.md)
 - [On a second machine, a paid row that was made a note was called not paid](bug-e266838b-payouts-8.md)
 - [`cancel --ref` left a name open if all its rows so far were paid](bug-e266838b-payouts-9.md)
+- [One flipped bit in a browser's book had a ref paid twice](bug-e266838b-phones-1.md)
 - [The Python client ignored the reserve](bug-e266838b-phones-10.md)
 - [A payment that was given 7 s was made after the phone had slept](bug-e266838b-phones-11.md)
 - [At the switch, `cancel` said `rejected`, and the open call paid all the same](bug-e266838b-phones-12.md)
 - [A change of keys to the address of zeros stuck the money for good](bug-e266838b-phones-13.md)
+- [A browser that lost one file of its book never paid a ref again](bug-e266838b-phones-2.md)
+- [With a hole, the command line paid a ref again that its own record had](bug-e266838b-phones-3.md)
+- [A browser whose storage was full could not pay a named ref](bug-e266838b-phones-4.md)
 - [Two refs with half an emoji were one ref in TypeScript](bug-e266838b-phones-5.md)
+- [After a hole, no shop could refund any sale](bug-e266838b-phones-6.md)
+- [A ref from NewRef that was older than a hole could be neither paid nor closed](bug-e266838b-phones-7.md)
+- [After a hole, the Python client paid no named ref](bug-e266838b-phones-8.md)
 - [A dry run left 0 to pay of a payout that was wholly unpaid](bug-e266838b-phones-9.md)
 - [A link was paid after it had expired](bug-e266838b-public-1.md)
 - [On a bucket that keeps versions, the tail stopped after ten days](bug-e266838b-public-2.md)
 - [A master was made from a passkey that could never leave its device](bug-e266838b-public-3.md)
 - [A new pain.001 passed for paid on a second machine](bug-e266838b-public-4.md)
 - [A link with sorted fields was paid when cut short, and again when whole](bug-e266838b-public-6.md)
+- [A cold start replaced blocks that its bucket said it had had](bug-e266838b-restores-1.md)
+- [verify passed a bucket whose snapshot had lost its mandate](bug-e266838b-restores-2.md)
+- [A restore replayed up to lost heads, and stayed there](bug-e266838b-restores-3.md)
+- [An unreadable name held a cold start up for 36 s](bug-e266838b-restores-4.md)
+- [`cancel --all` missed a refund that had lost its number](bug-e266838b-rows-1.md)
+- [A link was paid after its memo was cancelled](bug-e266838b-rows-2.md)
+- [A pain.001 was paid after its `MsgId` was cancelled](bug-e266838b-rows-3.md)
+- [A name that was a pending payment's ref stayed open in other currencies](bug-e266838b-rows-4.md)
+- [`cancel --ref` of a resent pain.001's `MsgId` cancelled nothing](bug-e266838b-rows-5.md)
+- [A draft that was corrected stopped later payouts](bug-e266838b-rows-6.md)
+- [`cancel --ref` called paid rows cancelled](bug-e266838b-rows-7.md)
+- [`cancel --all` closed the refs of a draft that was long dead](bug-e266838b-rows-9.md)
 - [A private network whose founders had been replaced never came back from its buckets](bug-e266838b-runbook-1.md)
 - [last-balances left out what a guest had archived](bug-e266838b-runbook-10.md)
 - [With full signers, the submit that replaced a dead keeper waited for ever](bug-e266838b-runbook-2.md)
+- [A refounding forgot every pocket that an opener had opened](bug-e266838b-runbook-4.md)
 - [A private network that lost its producer's key had stopped for good](bug-e266838b-runbook-6.md)
 - [A private network that lost its gateways' keys could never be changed again](bug-e266838b-runbook-7.md)
 - [--allow-stale never worked for the signers or settings of a stopped chain](bug-e266838b-runbook-8.md)
 - [On a private network, a new signer did not find the network by bids](bug-e266838b-runbook-9.md)
+- [Replicas confirmed an unfreeze after the freeze that followed it](bug-e266838b-services-1.md)
 - [A notifier whose syncs took longer than a block fell behind](bug-e266838b-services-10.md)
 - [Nothing said that a refounding sends open holds home](bug-e266838b-services-11.md)
+- [Replicas that began a refounded network's book at once spoiled it](bug-e266838b-services-12.md)
 - [A carried-over notifier delivered a deposit that the new network had given up](bug-e266838b-services-13.md)
 - [A receiver passed over new deposits after blocks were replaced](bug-e266838b-services-14.md)
 - [The notifier began too late if the clock was fast at the first add](bug-e266838b-services-15.md)
+- [One order with the greatest expiry stopped TypeScript's replicas](bug-e266838b-services-16.md)
+- [An order of a block that a refounding gave up stayed confirmed](bug-e266838b-services-2.md)
+- [On a private network a deposit that was set aside was never credited](bug-e266838b-services-3.md)
+- [An order was rejected for want of funds after they had come](bug-e266838b-services-4.md)
+- [TypeScript's replicas rejected an order with a far expiry](bug-e266838b-services-5.md)
+- [A payment that followed its receiver's admission was rejected](bug-e266838b-services-6.md)
+- [After a restore a paid order was told rejected](bug-e266838b-services-7.md)
 - [A far notifier that waited for final fell behind quick blocks](bug-e266838b-services-9.md)
 - [Among quick blocks, transfers that waited for funds got a client's good payments refused](bug-e266838b-shifts-1.md)
 - [A signer exited as it committed a block on a disk that had just filled](bug-e266838b-shifts-2.md)
@@ -892,19 +932,34 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A frozen folder bucket grew a gateway's heap again](bug-e266838b-storage-12.md)
 - [Holds that overlapped each paid a new pocket's two reserves](bug-e266838b-tills-1.md)
 - [A run that had signed and sent exited with 1](bug-e266838b-tills-10.md)
+- [An unfreeze that was run again undid a later freeze](bug-e266838b-tills-11.md)
 - [TypeScript took an empty or null ref for no ref](bug-e266838b-tills-2.md)
 - [A seizure from a pocket told neither its home nor its payee](bug-e266838b-tills-3.md)
 - [The notifier stayed unready with nothing waiting](bug-e266838b-tills-4.md)
+- [A closed BrowserStore still wrote its book](bug-e266838b-tills-5.md)
+- [A hold whose taker was a replaced key was never decided](bug-e266838b-tills-6.md)
 - [A stall made every hold of a call pay a new pocket's two reserves](bug-e266838b-tills-7.md)
 - [A pocket that was admitted four times could not be read by its address](bug-e266838b-tills-8.md)
 - [A link whose bill was a number stopped later payouts to that shop](bug-e266838b-tills-9.md)
+- [Publishing closed a paid ref as rejected](bug-e266838b-upgrades-1.md)
+- [After one accept, a restored store paid old refs again](bug-e266838b-upgrades-2.md)
+- [An account with old payments that had no ref could never be published](bug-e266838b-upgrades-3.md)
+- [A clerk of a treasury could not run reconcile](bug-e266838b-upgrades-4.md)
+- [Publish could not be run for an account that replicas pay from](bug-e266838b-upgrades-7.md)
+- [After a refounding, a truthful --never-paid had a cancelled row paid](bug-e266838b-upgrades-8.md)
+- [After a refounding, a ref that a seizure had displaced was called paid](bug-e266838b-upgrades-9.md)
+- [After publishing on a refounded network, a payout's row was paid twice](bug-e266838b-verdicts-2.md)
+- [A clock that was stepped forward stretched every later deadline](bug-e266838b-verdicts-4.md)
 - [TypeScript's `sendAll` paid, and then threw](bug-e266838b-wallets-1.md)
 - [On a refounded network, a pending payment with no ref could never be decided](bug-e266838b-wallets-10.md)
 - [After the switch, `Check` called paid rows rejected, and pending rows were closed](bug-e266838b-wallets-11.md)
 - [A till whose clock was ahead gave 7 s, and its payment was valid for an hour](bug-e266838b-wallets-12.md)
 - [A gateway with no keys proved a paid transfer rejected](bug-e266838b-wallets-13.md)
 - [A retry in the same wallet ignored its last height and its fee](bug-e266838b-wallets-14.md)
+- [After one accept, a book without its store paid that store's refs again](bug-e266838b-wallets-15.md)
 - [A Go wallet kept its caller's memo, and paid with another payment's](bug-e266838b-wallets-2.md)
+- [Publishing on a refounded network had other machines pay its old refs again](bug-e266838b-wallets-3.md)
+- [A shared key paid a ref of the earlier network again](bug-e266838b-wallets-4.md)
 - [A payment that was proven rejected still held the funds](bug-e266838b-wallets-5.md)
 - [A payment with a fee of 1 cost 5,000](bug-e266838b-wallets-6.md)
 - [`Cancel` said `confirmed` of a payment that was never made](bug-e266838b-wallets-7.md)
