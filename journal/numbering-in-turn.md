@@ -39,3 +39,5 @@ A draft that e266838b wrote may now be refused: one with over about 900 rows tha
 For 200,000 receivers with a row each, on four cores that the devnet shared, three runs took 5.1, 4.8 and 3.6 s before, and 5.7, 4.1 and 5.7 s now. The first version read the whole book to run a paid file again, which took 5.0 and 6.7 s against 3.7 and 3.2 s. A finished file now leaves a mark, and takes 3.1 to 4.9 s against 3.4 to 3.8 s.
 
 **Not covered:** an earlier release that runs at the same time on another machine, or whose rows are pending there.
+
+On a key that 30 tills share, 900 rows for one receiver took 19 s and 38 s, against 1 s before. The tills keep taking the exact nonce that those rows need.

@@ -25,3 +25,6 @@ Runs 0 to 3 shared the machine with other work that had a higher priority, and g
 | 16 | 7d3fcb46, by the project's CI | 963 s | None | None |
 | 17 | 1ea28756, with declined elections, address records and payouts in parts | Stopped after 32 min, beside other work at a load of 650 to 850 | None in what had ended. The linters and `make test` passed. | Seven: `promises few`, `signer-change`, `mishaps`, `hostile-anchors`, `abuse`, the devnet under the race detector, and a planted bug's test of the front. `signer-change` showed a mistake in the drills. |
 | 18 | 21fdbca3 | Beside other work, at a load of up to 720 | Two planted bugs of the Go client survived | `ExampleConfig_onError`, which was the client's fault |
+| 19 | e266838b | 1,156 s | None | None |
+| 20 | e266838b, by the project's CI | 1,167 s | None | None |
+| 21 | fb394482, with the first cures | 1,826 s, beside other work at a load of up to 490 | Two tests of the wallets' commands, one of TypeScript's, and the planted bugs of four packages | A race in a new fixture of `salvage`, since mended. An example of TypeScript's guide to money printed `anchored` for `confirmed`; nothing was changed. |

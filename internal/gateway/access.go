@@ -352,12 +352,17 @@ func couldOnceSign(read ledger.State, t ledger.Transfer) bool {
 	if generation == 0 || !read(ledger.SpenderRecordOf(from, generation, t.Policy())).Empty() {
 		return true
 	}
-	for since := range generation + 1 {
-		if t.Kind() == ledger.Rekey && read.CheckMaster(from, ledger.Keys{MasterSince: since}, t.Policy()) == nil {
+	// No record says which change had named the master by then, and a stranger must not choose how many are tried.
+	const recentChanges = 32
+	wasMaster := func(since uint32) bool {
+		return t.Kind() == ledger.Rekey && since <= generation && read.CheckMaster(from, ledger.Keys{MasterSince: since}, t.Policy()) == nil
+	}
+	for back := range min(generation, recentChanges) {
+		if wasMaster(generation - back) {
 			return true
 		}
 	}
-	return false
+	return wasMaster(0) || wasMaster(read.KeysOf(from).MasterSince)
 }
 
 type payableInput struct {

@@ -134,3 +134,18 @@ func TestASenderThatWasNeverPaidCannotTellWhoIsACustomer(t *testing.T) {
 		require.Equal(t, probe(alice), probe(nobody+1))
 	}
 }
+
+func TestAStrangersChangeOfKeysCostsFewReadsAtAnyGeneration(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, private)
+	order, err := ledger.KeyChange{Account: key(alice), Generation: 5001, Spender: sole(nobody)}.Order(w.genesis.ChainID(), sole(nobody))
+	require.NoError(t, err)
+	require.NoError(t, order.Sign(ledger.DevKey(nobody)))
+	approval, err := order.Finish()
+	require.NoError(t, err)
+	change, err := ledger.Payment{Kind: ledger.Rekey, To: key(alice), Approval: approval, Generation: 5000}.SignAs(w.genesis.ChainID(), key(alice), sole(nobody), ledger.DevKey(nobody))
+	require.NoError(t, err)
+	reads := 0
+	require.False(t, couldOnceSign(func(ledger.Key) ledger.Account { reads++; return ledger.Account{} }, change))
+	require.Less(t, reads, 50)
+}

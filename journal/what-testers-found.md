@@ -1,0 +1,20 @@
+# What testers found after e266838b
+
+Each tester was a model that had written none of the code, and had 15 to 40 minutes. Each find was shown on real processes, twice, and held with its trigger left out. L is lost data or money, W a wrong answer, S a security hole, C a crash or stop, and P another broken promise.
+
+| Part | Code | Finds | L | W | S | C | P | Caused by a fix |
+|---|---|---|---|---|---|---|---|---|
+| The core, and the clients' record | e266838b | core | | 1 | 1 | | 2 | |
+| Clients and connectors | e266838b | tills | 5 | 1 | | | 5 | |
+| Operators' tools | e266838b | runbook | 1 | | 2 | 4 | 3 | |
+| Payouts and `cancel` | First fixes | rows | 5 | 1 | | | 3 | 4 |
+| Restores and refounding | First fixes | restores | 1 | 1 | | 1 | 1 | 1 |
+| Wallets and books | First fixes | verdicts | 2 | 1 | | | 2 | 2 |
+| The pool, turns, reads and privacy | First fixes | doors | | | 2 | | 1 | 1 |
+| Replicas and `notify` | First fixes | queues | 1 | 2 | | 1 | | 2 |
+| Starting and catching up | Second fixes | anchors | | | | 1 | 1 | 2 |
+| Refunds, links and `cancel` | Second fixes | tenders | 4 | 2 | | | 1 | 2 |
+
+The clients' record had four runs on e266838b, with 284 faults and 142,787 transfers. Nothing confirmed was lost, nothing forked, and no ref was paid twice. It has not been run on the fixes.
+
+**`cancel` keeps yielding losses.** Both of its testers found ways for it to exit with 0 before a payment was made, mostly where a numbered row or refund has lost its number to another machine. If the next tester finds another, its design should change.
