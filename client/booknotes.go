@@ -64,17 +64,3 @@ func (w *Wallet) notesOfCloses(ctx context.Context, entries []Entry) (notes []En
 	}
 	return notes, nil
 }
-
-// endOfHoles returns the nonce below which the book may lack ref transfers of this network.
-func (w *Wallet) endOfHoles(ctx context.Context, book once.Checkpoint) (end uint64, _ error) {
-	if book.Unread == 0 || !w.client.predatesRefs() && !w.client.isRefounded() {
-		return book.Unread, nil // nothing else leaves nonces unread there
-	}
-	notes, err := w.notesBy(ctx, book)
-	for _, n := range notes {
-		if n.Ground == once.Hole {
-			end = max(end, n.End)
-		}
-	}
-	return end, err
-}

@@ -82,7 +82,8 @@ func (w *Wallet) checkAnswered(ctx context.Context, book once.Checkpoint) error 
 	// No tagged transfer counts after a fence, or on a network that always had refs. The answer then stands for as long as the book has
 	// not been put back.
 	isSame := last != nil && book.Height >= last.Height && book.Unread == last.Unread && (last.Fenced || last.Nonce == book.Nonce || !w.client.predatesRefs())
-	if isSame || !w.client.isRefounded() && (sharesKey || book.Unread == 0 && !w.client.predatesRefs()) {
+	// On a first network that always had refs, only a person's word for a hole leaves nonces unread, in any release's book.
+	if isSame || !w.client.isRefounded() && (sharesKey || !w.client.predatesRefs()) {
 		return nil
 	}
 	s, err := w.sourcesAt(ctx, book)

@@ -303,6 +303,31 @@ func TestAJournalsRefThatMayLieInAHoleWaitsForAPerson(t *testing.T) {
 	})
 }
 
+func TestAHoleThatTheLastReleaseAcceptedKeepsAJournalsRefInDoubt(t *testing.T) {
+	onBothPapers(t, func(r *rig) {
+		r.shrinkWindow()
+		office := r.device()
+		start := func() *client.Wallet {
+			office.start(r.honest)
+			return r.connect(r.honest).NewWallet(ledger.DevKey(0), &vouching{office.store, false})
+		}
+		paid := r.pays(start(), invoice(1))
+		r.turnWindow()
+		require.NoError(r, os.Remove(office.path+".book"))
+		wallet := start()
+		accepted := client.Checkpoint{ChainID: r.Genesis.ChainID(), Account: dev(0), Height: paid.Height, Nonce: 1, Fenced: true, Unread: 1, Settled: 1}
+		require.NoError(r, office.store.Book().Advance(r.Context(), 0, accepted, nil))
+
+		if !r.hasRefs() { // so the word may have counted on an old store
+			require.NoError(r, wallet.Reconcile(r.minute(), r.stops(wallet, invoice(2)), nil))
+		}
+		r.pays(wallet, invoice(2))
+		require.Equal(r, client.Pending, r.send(wallet, invoice(1)).Status)
+		require.Len(r, must(wallet.Unheard(r.minute())), 1)
+		r.requirePaidOnce(1, 2)
+	})
+}
+
 func TestAMintedRefThatIsOlderThanAHoleIsPaidOnceThatIsAccepted(t *testing.T) {
 	withRefs(t, func(r *rig) {
 		minted := order(must(r.empty().NewRef(r.minute())), 5)

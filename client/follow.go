@@ -289,10 +289,6 @@ func (w *Wallet) consultBook(ctx context.Context, orders []*order) error {
 	for _, e := range entries {
 		found[e.Ref] = append(found[e.Ref], e)
 	}
-	holesEnd, err := w.endOfHoles(ctx, *book)
-	if err != nil {
-		return err
-	}
 	var named, old []*order
 	closed := map[*order]Entry{}
 	for _, o := range orders {
@@ -305,7 +301,7 @@ func (w *Wallet) consultBook(ctx context.Context, orders []*order) error {
 			w.noteUse(o, w.behindClose(ctx, use{Entry: e}))
 		case o.Naming != once.Named:
 			w.noteClear(o, *book)
-		case o.mayBeUnread(book.Unread, holesEnd) && !w.wasNeverPaid(o):
+		case o.mayBeUnread(book.Unread) && !w.wasNeverPaid(o):
 			w.noteOld(o, once.Old{Fate: once.Unknown})
 			named = append(named, o)
 		case o.old != nil || o.likeOld != nil:
@@ -342,9 +338,10 @@ func rejects(t ledger.Transfer) bool {
 	return t.IsClose() && !isPublished
 }
 
-// mayBeUnread reports whether the journal's transfer for an order may be among those that the book never saw.
-func (o *order) mayBeUnread(unread, holesEnd uint64) bool {
-	return o.earlier != nil && o.earlier.SignedNonce() < unread || o.noted != nil && o.noted.SignedNonce() < holesEnd
+// mayBeUnread reports whether the journal's transfer for an order may be among those that the book never saw. One for this
+// network is above the opening and the old store, so only a hole puts it below unread.
+func (o *order) mayBeUnread(unread uint64) bool {
+	return o.earlier != nil && o.earlier.SignedNonce() < unread || o.noted != nil && o.noted.SignedNonce() < unread
 }
 
 // askWinners fetches the transfers that are said to have used some refs. Those that it does not find are left to follow.

@@ -217,7 +217,7 @@ func (w *Wallet) Reconcile(ctx context.Context, behind *StoreBehindError, paid [
 		}
 		to = account.checkpoint()
 		to.Unread = to.Nonce
-		notes = []once.Note{{Ground: once.Read, Range: once.Range{First: from.Unread, End: from.Nonce}}, {Ground: once.Hole, Range: once.Range{First: from.Nonce, End: to.Nonce}}}
+		notes = []once.Note{{Ground: once.Read, Range: once.Range{First: from.Unread, End: from.Nonce}}}
 	}
 	sources, err := w.sourcesAt(ctx, to)
 	if err != nil {

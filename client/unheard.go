@@ -37,12 +37,10 @@ func (w *Wallet) Unheard(ctx context.Context) (unheard []Record, _ error) {
 		return nil, err
 	}
 	book, _, err := w.findInBook(ctx, nil)
-	if err != nil || book == nil {
-		return nil, err
-	} else if holesEnd, err := w.endOfHoles(ctx, *book); err != nil || holesEnd == 0 && !w.client.isRefounded() {
+	if err != nil || book == nil || book.Unread == 0 && !w.client.isRefounded() {
 		return nil, err
 	}
-	orders, err := w.consultStored(ctx, func(ledger.Transfer) bool { return true })
+	orders, err := w.consultStored(ctx, func(t ledger.Transfer) bool { return t.HasRef() || w.client.isRefounded() })
 	if err != nil && !isStoreBehind(err) {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ A first draft noted all the unexplained nonces as accepted. But in a range that 
 
 ## Costs
 
-- A wallet that accepted under e266838b is asked once more, since that word cannot be told from the rest of `Settled`.
+- A wallet that accepted under e266838b is asked once more, since nothing shows whether that word counted on an old store. A first network that always had refs has no such store, so there the word stands.
 - So is one with no store whose book was published under e266838b and has been refounded since. The close may be one of the wrong ones.
 - A wallet that stops reads its whole book first, to look for a close that e266838b saved without a note.
 - Publishing on a refounded network costs a fee for each named ref of the earlier one. A machine with no record then leaves a paid ref pending, since nothing shows its terms.

@@ -6,6 +6,6 @@ A model that tested e266838b and wrote none of the code found it, as phones-3.
 
 **Cause.** Only on a refounded network was a journal's ref held back when the book could not show its end.
 
-**Fix.** The book notes each hole that is accepted. A journal's ref that may lie in one stays pending, and `reconcile` lists it for `--was-paid` or `--never-paid`. The next hole ends that word, since the ref may have been paid in it.
+**Fix.** A journal's ref that may lie among the book's unread nonces stays pending, and `reconcile` lists it for `--was-paid` or `--never-paid`. The next hole ends that word, since the ref may have been paid in it.
 
 **Test.** TestAJournalsRefThatMayLieInAHoleWaitsForAPerson and TestWhatOneHoleNeverPaidIsInDoubtAgainAfterTheNext.

@@ -26,8 +26,6 @@ const (
 	Beside Ground = "beside"
 	// Read nonces have their entries in the book, though a hole has since put them below Unread.
 	Read Ground = "read"
-	// Hole nonces were given up with a hole of history. That explains none of them.
-	Hole Ground = "hole"
 )
 
 // A Note is something that a book knows besides its transfers.
@@ -74,7 +72,6 @@ func (s Sources) Unexplained() []Range {
 			explained = append(explained, Within(inStore, n.Range)...)
 		case Read:
 			read = append(read, n.Range)
-		case Hole:
 		}
 	}
 	var doubted []Range

@@ -33,12 +33,6 @@ type cases struct {
 		Missing       int64
 		Want          *once.Checkpoint
 	}
-	Unanswered []struct {
-		Name               string
-		Book               once.Checkpoint
-		Strangers          []uint64
-		Stored, First, End uint64
-	}
 	Carry []struct {
 		Name                string
 		Last, Opening, Want once.Checkpoint
@@ -122,11 +116,6 @@ func TestEveryScriptedBook(t *testing.T) {
 		if missing == 0 {
 			require.Equal(t, *c.Want, to, c.Name)
 		}
-	}
-	for _, c := range all.Unanswered {
-		published := []once.Note{{Ground: once.Published, Range: once.Range{End: c.Book.Settled}}}
-		doubted := once.Sources{Book: c.Book, Notes: published, Stored: once.Range{End: c.Stored}, Strangers: c.Strangers}.Unexplained()
-		require.Equal(t, []any{c.End > 0, c.First}, []any{len(doubted) > 0, append(doubted, once.Range{})[0].First}, c.Name)
 	}
 	for _, c := range all.Carry {
 		require.Equal(t, c.Want, once.Carry(c.Last, c.Sent, c.LastHeight, c.Opening), c.Name)

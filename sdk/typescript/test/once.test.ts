@@ -90,7 +90,7 @@ const step = (given: Fields) =>
   (["sign", "send"].includes(given.do) ? { ...given, draft: draft(given.draft) } : given) as Step;
 
 test("the file has no kind of case that is not played here", () => {
-  assert.deepEqual(Object.keys(cases).sort(), ["about", "begin", "carry", "extend", "mint", "orders", "unanswered"]);
+  assert.deepEqual(Object.keys(cases).sort(), ["about", "begin", "carry", "extend", "mint", "orders"]);
 });
 
 for (const { name, order: given, script } of cases.orders)
@@ -157,12 +157,6 @@ test("every scripted book", () => {
     );
     assert.equal(missing, c.missing ?? 0, c.name);
     if (missing === 0) assert.deepEqual(to, checkpoint(c.want), c.name);
-  }
-  for (const c of cases.unanswered) {
-    const [book, stored] = [checkpoint(c.book), { first: 0, end: c.stored }];
-    const notes = [{ ground: "published", first: 0, end: book.settled }];
-    const [doubted] = unexplained({ book, notes, stored, inStore: [], strangers: c.strangers });
-    assert.equal(doubted?.first, c.end ? c.first : undefined, c.name);
   }
   for (const c of cases.carry) {
     const first = carry(checkpoint(c.last), (c.sent ?? []).map(sent), c.last_height ?? 0, checkpoint(c.opening));

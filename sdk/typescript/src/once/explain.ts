@@ -12,7 +12,6 @@ export interface Range {
  * - `accepted`: a person has said that they paid nothing that the wallet will be asked to pay, but for the refs that the book has.
  * - `beside`: the same, while the store had a transfer for each. The person counted on those, so the word lapses without them.
  * - `read`: the book has their entries, though a hole has since put them below `unread`.
- * - `hole`: they were given up with a hole of history. That explains none of them.
  */
 export interface Note extends Range {
   ground: string;

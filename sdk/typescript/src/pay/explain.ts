@@ -87,7 +87,8 @@ export class Explainer {
     // the book has not been put back.
     const isSame = last && book.height >= last.height && book.unread === last.unread;
     if (isSame && (last.fenced || last.nonce === book.nonce || !predatesRefs(prover))) return;
-    if (!prover.genesis.settings.earlierChain && (sharesKey || (book.unread === 0 && !predatesRefs(prover)))) return;
+    // On a first network that always had refs, only a person's word for a hole leaves nonces unread, in any release's book.
+    if (!prover.genesis.settings.earlierChain && (sharesKey || !predatesRefs(prover))) return;
     const sources = await this.sourcesAt(book, signal);
     if (unexplained(sources).length > 0) sources.notes.push(...(await this.noteCloses(book, signal)));
     if (unexplained(sources).length === 0) return void (this.#answered = book);

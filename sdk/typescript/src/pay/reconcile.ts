@@ -71,8 +71,7 @@ export async function reconcile(
   const from = await newestOf(engine, signal);
   if (now?.inHole && !(behind.inHole && account.nonce === behind.end)) throw now; // the caller has not been told of all that would be given up
   const to = now?.inHole ? { ...checkpointOf(account), unread: account.nonce } : from;
-  const read = { ground: "read", first: from.unread, end: from.nonce };
-  const ofHole = now?.inHole ? [read, { ground: "hole", first: from.nonce, end: to.nonce }] : [];
+  const ofHole = now?.inHole ? [{ ground: "read", first: from.unread, end: from.nonce }] : [];
   const sources = await engine.explainer.sourcesAt(to, signal);
   const notes = ofHole.concat(accept({ ...sources, notes: sources.notes.concat(ofHole) }, behind));
   await payer.book.advance(from.height, payer.forBook(to), names.concat(noteEntries(to.height, notes)), signal);
