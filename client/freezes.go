@@ -78,6 +78,12 @@ func (w *Wallet) payInTurns(ctx context.Context, payments []Payment, options Opt
 		return nil, w.asRefusal(err)
 	}
 	since, round := w.provenAccount().checkpoint(), options
+	var orderedAt time.Time // by the chain's dates, if nobody vouches that since is of the present
+	if !w.wasReadSince(began.Add(-time.Millisecond)) {
+		w.mu.Lock()
+		orderedAt = w.chainTimeAt(began)
+		w.mu.Unlock()
+	}
 	round.Wait = "" // one that must take another turn does not wait for the others' anchors
 	for isFirst := true; len(left) > 0; isFirst, round = false, (Options{}) {
 		if err := w.takeTurns(ctx, left, since, began, round); err != nil && isFirst {
@@ -85,7 +91,7 @@ func (w *Wallet) payInTurns(ctx context.Context, payments []Payment, options Opt
 		} else if err != nil {
 			break // they stay rejected
 		}
-		left = slices.DeleteFunc(left, func(t *turnTaker) bool { return !w.hasLostToEarlier(t, since.Height) })
+		left = slices.DeleteFunc(left, func(t *turnTaker) bool { return !w.hasLostToEarlier(t, since.Height, orderedAt) })
 	}
 	for i, first := range repeats {
 		outcomes[i] = outcomes[first]
@@ -144,16 +150,18 @@ func (w *Wallet) passTakenTurns(all []*turnTaker, orders []*order) (found bool) 
 }
 
 // hasLostToEarlier reports whether a payment must take the next turn, since its own went to one that was signed before its call began.
-// It yields to a later one. Between the same two blocks nothing shows which was later, and a freeze then goes on.
-func (w *Wallet) hasLostToEarlier(t *turnTaker, since uint64) bool {
+// It yields to a later one. Between the same two blocks nothing shows which was later, and a freeze then goes on. If the proof
+// at since may be old, a block above it may still be from before the call, and its date shows that.
+func (w *Wallet) hasLostToEarlier(t *turnTaker, since uint64, orderedAt time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	rival := t.order.use
-	if !t.takesTurn() || rival == nil || t.outcome.Paid() && rival.Height > since {
+	if !t.takesTurn() || rival == nil {
 		return false
 	}
-	order := cmp.Compare(rival.Transfer.Since(), since)
-	if order > 0 || order == 0 && (t.Kind != ledger.Freeze || rival.Transfer.IsClose()) {
+	switch order := cmp.Compare(rival.Transfer.Since(), since); {
+	case !orderedAt.IsZero() && rival.Time.Before(orderedAt) && !slices.Equal(rival.Transfer, t.order.out):
+	case t.outcome.Paid() && rival.Height > since, order > 0 || order == 0 && (t.Kind != ledger.Freeze || rival.Transfer.IsClose()):
 		return false
 	}
 	t.number++

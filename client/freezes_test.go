@@ -114,3 +114,24 @@ func TestAFreezeOrUnfreezeGoesOnAfterAnEarlierOneAndYieldsToALaterOne(t *testing
 		})
 	}
 }
+
+func TestNoTurnFromBeforeItsCallDecidesAFreezeBehindAGatewayThatIsCutOff(t *testing.T) {
+	for _, missed := range [][]ledger.TransferKind{freezeKinds, {ledger.Freeze, ledger.Unfreeze, ledger.Unfreeze}} {
+		withPesosUnder(t, ledger.NewestRuleVersion, func(r *rig) {
+			front := r.Gateway(nil)
+			wallet := r.walletOf(freezer, front)
+			require.NoError(r, wallet.Prepare(r.minute()))
+			old := unvouched(r.Fork(r.Seal()))
+			front.Play(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+				return losingPosts(w, request, honest) || old(w, request, honest)
+			})
+			for _, kind := range missed {
+				r.set(kind, ana)
+			}
+			time.Sleep(3 * time.Second)
+			time.AfterFunc(10*time.Second, func() { front.Play(nil) })
+			r.paysAll(wallet, setting(ledger.Freeze, ana))
+			require.True(r, r.isFrozen(ana))
+		})
+	}
+}

@@ -159,6 +159,11 @@ export class Payer {
     this.keys = { ...this.keys, inDoubt: true };
   }
 
+  /** Whether a read that began at this time of the wall clock, or later, was vouched for. */
+  wasReadSince(wallMs: number): boolean {
+    return this.#readAt >= wallMs;
+  }
+
   #wasReadWithin(ms: number): boolean {
     return Math.abs(Date.now() - this.#readAt) < ms;
   }

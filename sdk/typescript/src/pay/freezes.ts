@@ -1,5 +1,6 @@
 // Carrying out freezes and unfreezes, each in its account's first free turn.
 
+import { instant } from "../clock.js";
 import { inWaves } from "../deadline.js";
 import { parseAddress, toAddress } from "../keys.js";
 import { REUSED } from "../once/verdict.js";
@@ -31,8 +32,11 @@ export async function payInTurns(
   carryOut: CarryOut,
 ): Promise<Outcome[]> {
   const [takers, conclude] = [takersOf(payments), beginCall(payer.prover)];
+  const began = instant();
   if (payer.account.header) await payer.tryRefresh(0, signal, true);
   else await payer.refreshToSign(0, true, signal);
+  // By the chain's dates, if nobody vouches that the proof is of the present.
+  const orderedAtMs = payer.wasReadSince(began.wallMs) ? 0 : payer.clock.chainMs(began);
   // This is proven before any turn is found free, so it is a true claim.
   const since = checkpointOf(payer.account);
   const newOrder = (taker: Taker) => {
@@ -58,7 +62,7 @@ export async function payInTurns(
   };
   let left = [...new Set(takers)];
   await takeTurns(left, { ...options, wait: undefined }); // one that must take another turn waits for no anchor
-  while ((left = left.filter((taker) => hasLostToEarlier(taker, since.height))).length > 0)
+  while ((left = left.filter((taker) => hasLostToEarlier(taker, since.height, orderedAtMs))).length > 0)
     await takeTurns(left, {}).catch(() => (left = [])); // they stay rejected
   const placed = [...new Set(takers)].map(({ outcome }) => outcome!).filter((o) => reached(o.status) && o.height! > 0);
   if (options.wait) await conclude(placed, options.wait, signal);
@@ -82,13 +86,16 @@ function takersOf(payments: Payment[]): Taker[] {
 
 /**
  * Whether a payment must take the next turn, since its own went to one that was signed before its call began. It yields to a
- * later one. Between the same two blocks nothing shows which was later, and a freeze then goes on.
+ * later one. Between the same two blocks nothing shows which was later, and a freeze then goes on. If the proof at `since` may be
+ * old, a block above it may still be from before the call, and its date shows that.
  */
-function hasLostToEarlier(taker: Taker, since: number): boolean {
+function hasLostToEarlier(taker: Taker, since: number, orderedAtMs: number): boolean {
   const [{ payment, turn }, use, { transfer, id, status }] = [taker, taker.order!.use, taker.outcome!];
-  if (!turn.ref || !use?.transfer || (reached(status) && use.height > since)) return false;
+  if (!turn.ref || !use?.transfer) return false;
   const lead = use.transfer.since - since;
-  if (lead > 0 || (lead === 0 && (payment.kind !== "freeze" || use.transfer.isClose))) return false;
+  const yields = lead > 0 || (lead === 0 && (payment.kind !== "freeze" || use.transfer.isClose));
+  const predatesCall = use.timeMs < orderedAtMs && use.transfer.hex !== taker.order!.out?.hex;
+  if (!predatesCall && (yields || (reached(status) && use.height > since))) return false;
   turn.number++;
   taker.outcome = { transfer, id, status: "rejected", reason: REUSED, rival: use.id };
   return true;
