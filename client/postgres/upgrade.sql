@@ -7,7 +7,9 @@ DO $upgrade$
 DECLARE
   home name;
   go_encoding name;
-  tables oid[];
+  has_plans boolean;
+  tables regclass[];
+  harmless text[] := '{ShareUpdateExclusiveLock}';
   holders text[];
   deadline timestamptz;
   usual_lock_timeout text := current_setting('lock_timeout');
@@ -29,18 +31,21 @@ BEGIN
       RAISE 'Quillway''s tables are of a later release than this script';
     END IF;
   END IF;
-  IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'quillway_cursors'::regclass AND attname = 'plan') THEN
-    RETURN;
+  has_plans := EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'quillway_cursors'::regclass AND attname = 'plan');
+  IF has_plans THEN -- from version 5 on, only CREATE INDEX needs a lock, even if the index exists, and readers are not in its way
+    tables := array_remove(ARRAY['quillway_orders', 'quillway_transfers', to_regclass('quillway_book')]::regclass[], NULL);
+    harmless := harmless || '{AccessShareLock, RowShareLock}';
+  ELSE
+    tables := ARRAY['quillway_accounts', 'quillway_orders', 'quillway_transfers', 'quillway_cursors']::regclass[];
   END IF;
 
   -- All that running replicas do would queue behind a request for these locks, and a backup keeps its own until it ends. So this asks
   -- only once the present holders have let go, and not for long. Asking is what makes an automatic vacuum let go.
-  tables := ARRAY['quillway_accounts', 'quillway_orders', 'quillway_transfers', 'quillway_cursors']::regclass[];
   deadline := clock_timestamp() + interval '10 s';
   PERFORM set_config('lock_timeout', '2s', true);
   LOOP
     holders := ARRAY(SELECT virtualtransaction FROM pg_locks WHERE relation = ANY (tables) AND pid IS DISTINCT FROM pg_backend_pid()
-      AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND mode <> 'ShareUpdateExclusiveLock');
+      AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND mode <> ALL (harmless));
     WHILE clock_timestamp() < deadline AND EXISTS (SELECT FROM pg_locks WHERE relation = ANY (tables) AND virtualtransaction = ANY (holders)) LOOP
       PERFORM pg_sleep(0.05);
     END LOOP;
@@ -50,12 +55,15 @@ BEGIN
           FROM pg_locks LEFT JOIN pg_stat_activity USING (pid) WHERE relation = ANY (tables) AND (virtualtransaction = ANY (holders) OR mode = 'ShareUpdateExclusiveLock')));
     END IF;
     BEGIN
-      LOCK quillway_accounts, quillway_orders, quillway_transfers, quillway_cursors;
+      EXECUTE format('LOCK %s IN %s MODE', array_to_string(tables, ', '), CASE WHEN has_plans THEN 'SHARE' ELSE 'ACCESS EXCLUSIVE' END);
       EXIT;
     EXCEPTION WHEN deadlock_detected OR lock_not_available THEN -- an older replica can now finish its statement
     END;
   END LOOP;
   PERFORM set_config('lock_timeout', usual_lock_timeout, true);
+  IF has_plans THEN
+    RETURN;
+  END IF;
 
   -- Older replicas credit only through these, so those that still run can credit nothing more. The others have changed their types.
   FOR outdated IN SELECT oid FROM pg_proc WHERE pronamespace = quote_ident(home)::regnamespace AND (proname = ANY ('{

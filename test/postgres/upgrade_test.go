@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
@@ -304,6 +305,33 @@ func TestAnUpgradeThatWaitsForABackupHoldsNoReplicaUpAndNamesIt(t *testing.T) {
 		end()
 		w.sends("a", 1, "confirmed")
 	})
+}
+
+func TestAnUpgradeOfVersion5ThatWaitsForAWriterHoldsNoReplicaUpAndNamesIt(t *testing.T) {
+	t.Parallel()
+	for _, table := range []string{"quillway_orders", "quillway_transfers", "quillway_book"} {
+		t.Run(table, func(t *testing.T) {
+			inBothLanguages(t, func(p *paper, language string) {
+				p.open(payer)
+				fresh := must(p.text(catalogue))
+				p.exec(`DROP INDEX quillway_orders_account_substr_idx;
+					CREATE OR REPLACE FUNCTION quillway_version() RETURNS integer LANGUAGE sql STABLE AS 'SELECT 5'`)
+				writer := must(pgx.Connect(p.ctx, p.url))
+				defer writer.Close(p.ctx)
+				must(writer.Exec(p.ctx, "SET application_name = cleaner; BEGIN; DELETE FROM "+table+" WHERE false"))
+				w := p.startTwin(language)
+				var queued string
+				require.Eventually(p, func() bool {
+					queued = must(p.text("SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'relation'"))
+					return queued != "0" || strings.Contains(w.log(), "(cleaner)")
+				}, patience, 50*time.Millisecond)
+				require.Equal(p, "0", queued, "every write would wait behind this request")
+				must(writer.Exec(p.ctx, "COMMIT"))
+				w.sends("a", 1, "confirmed")
+				require.Equal(p, fresh, must(p.text(catalogue)))
+			})
+		})
+	}
 }
 
 func TestTheSchemaRunsAgainBesideABackup(t *testing.T) {
