@@ -16,13 +16,19 @@ import (
 // them leave room for later orders.
 type openOrders struct {
 	mu    sync.Mutex
-	fresh map[string]bool
-	aside map[string]time.Time // since when it has waited only for other orders' outcomes, or else zero
-	turns []string             // those that are set aside and not being tried, the next first
+	fresh map[string]int64 // their positions
+	aside map[string]asideOrder
+	turns []string // those that are set aside and not being tried, the next first
+}
+
+type asideOrder struct {
+	position  int64
+	since     time.Time // from when it has waited only for other orders' outcomes, or else zero
+	isStalled bool
 }
 
 func newOpenOrders() *openOrders {
-	return &openOrders{fresh: map[string]bool{}, aside: map[string]time.Time{}}
+	return &openOrders{fresh: map[string]int64{}, aside: map[string]asideOrder{}}
 }
 
 func (o *openOrders) room() int {
@@ -36,10 +42,10 @@ func (o *openOrders) add(rows []placedOrder) []placedOrder {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return slices.DeleteFunc(rows, func(row placedOrder) bool {
-		if _, isAside := o.aside[row.Ref]; isAside || o.fresh[row.Ref] || row.Status != client.Pending && !row.hasExpired() {
+		if _, isAside := o.aside[row.Ref]; isAside || o.fresh[row.Ref] > 0 || row.Status != client.Pending && !row.hasExpired() {
 			return true
 		}
-		o.fresh[row.Ref] = true
+		o.fresh[row.Ref] = row.position
 		return false
 	})
 }
@@ -54,31 +60,41 @@ func (o *openOrders) forget(refs []string) {
 }
 
 // setAside returns since when the order has waited only for others, if it does.
-func (o *openOrders) setAside(ref string, awaitsOthers bool) (since time.Time) {
+func (o *openOrders) setAside(ref string, awaitsOthers, isStalled bool) (since time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if awaitsOthers {
-		since = cmp.Or(o.aside[ref], time.Now())
+		since = cmp.Or(o.aside[ref].since, time.Now())
 	}
+	o.aside[ref] = asideOrder{position: cmp.Or(o.fresh[ref], o.aside[ref].position), since: since, isStalled: isStalled}
+	o.turns = append(o.turns, ref)
 	delete(o.fresh, ref)
-	o.aside[ref], o.turns = since, append(o.turns, ref)
 	return since
 }
 
+// takeTurns gives orders in the queue's order. One that is stalled leaves its turn to the earliest such, or chance would decide
+// which of them goes first when the obstacle ends.
 func (o *openOrders) takeTurns(most int) (refs []string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	for i, ref := range o.turns {
+		if next, other := o.aside[o.turns[0]], o.aside[ref]; next.isStalled && other.isStalled && other.position < next.position {
+			o.turns[0], o.turns[i] = ref, o.turns[0]
+		}
+	}
 	most = min(most, len(o.turns))
 	refs, o.turns = o.turns[:most:most], o.turns[most:]
+	slices.SortFunc(refs, func(a, b string) int { return cmp.Compare(o.aside[a].position, o.aside[b].position) })
 	return refs
 }
 
 func (p *payer) setAside(ref string, failure error) {
+	isStalled := errors.As(failure, new(stalledError))
 	if errors.Is(failure, client.ErrFundsInUse) {
-		p.endIfOverdue(ref, p.orders.setAside(ref, true)) // or later orders could keep its funds in use for ever
+		p.endIfOverdue(ref, p.orders.setAside(ref, true, isStalled)) // or later orders could keep its funds in use for ever
 		return
 	}
-	p.orders.setAside(ref, false)
+	p.orders.setAside(ref, false, isStalled)
 	p.account.report(fmt.Errorf("the order %q is set aside, to be tried again: %w", ref, failure))
 }
 

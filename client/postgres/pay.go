@@ -38,7 +38,7 @@ var (
 // and the chain takes one transfer for each ref. Below rule version 4 one pays at a time, and if that one dies or freezes,
 // another takes over within 4 s. It calls newWallet each time that it starts afresh.
 //
-// An order waits for the earlier freezes, unfreezes and admissions of its receiver.
+// An order waits for the earlier freezes, unfreezes, admissions and rekeys of its receiver.
 //
 // If the wallet's signer fails with client.ErrNotAllowed, the order is rejected, once the signer has signed a close of its ref.
 // After any other failure it stays pending, and is tried again while later orders go on.
@@ -227,7 +227,7 @@ func (p *payer) settle(orders []Order, outcomes []client.Outcome) (pending []Ord
 				terms = orderOf(terms.Ref, t)
 			}
 		}
-		hasFreedOthers = hasFreedOthers || orders[i].Kind.ByFreezer()
+		hasFreedOthers = hasFreedOthers || orders[i].Kind.ByFreezer() || orders[i].Kind == ledger.Rekey
 		refs, statuses, reasons, ids, heights = append(refs, terms.Ref), append(statuses, string(status)), append(reasons, reason), append(ids, id), append(heights, o.Height)
 		receivers, amounts, memos = append(receivers, terms.receiver()), append(amounts, terms.Amount), append(memos, append([]byte{}, terms.Memo...))
 	}

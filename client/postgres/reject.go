@@ -13,6 +13,11 @@ import (
 
 var errExpired = errors.New("the order's time has passed")
 
+// A stalledError is for an order that can be neither paid nor closed, for a reason that all the account's orders share.
+type stalledError struct{ error }
+
+func (e stalledError) Unwrap() error { return e.error }
+
 // rejectIfLasting takes the failure to send an order. Any error that it returns sets the order aside.
 func (p *payer) rejectIfLasting(order Order, failure error) ([]client.Outcome, error) {
 	if isOwnFault(failure) {
@@ -33,14 +38,14 @@ func (p *payer) rejectIfLasting(order Order, failure error) ([]client.Outcome, e
 	count := int(p.closing.Add(1))
 	defer p.closing.Add(-1)
 	if err := p.wallet.CheckCloses(p.ctx, count); err != nil {
-		return nil, fmt.Errorf("%w, and %w", failure, err)
+		return nil, stalledError{fmt.Errorf("%w, and %w", failure, err)}
 	}
 	outcomes, failure := p.send([]Order{order}, func() {})
 	if !isForState(failure) {
 		return outcomes, failure
 	}
 	if err := p.wallet.CheckCloses(p.ctx, count); err != nil {
-		return nil, fmt.Errorf("%w, and %w", failure, err)
+		return nil, stalledError{fmt.Errorf("%w, and %w", failure, err)}
 	}
 	return p.close(order, failure)
 }

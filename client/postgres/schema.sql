@@ -44,9 +44,9 @@ CREATE TABLE IF NOT EXISTS quillway_orders (
   PRIMARY KEY (account, ref)
 );
 CREATE INDEX IF NOT EXISTS quillway_orders_account_position_idx ON quillway_orders (account, position) WHERE status = 'pending';
--- The pending freezes, unfreezes and admissions.
+-- The pending freezes, unfreezes, admissions and rekeys.
 CREATE INDEX IF NOT EXISTS quillway_orders_account_substr_idx ON quillway_orders (account, substr(receiver, 1, 32))
-  WHERE status = 'pending' AND substr(receiver, 33, 1) IN ('\x02', '\x03', '\x05');
+  WHERE status = 'pending' AND substr(receiver, 33, 1) IN ('\x02', '\x03', '\x05', '\x0a');
 CREATE INDEX IF NOT EXISTS quillway_orders_account_alias_idx ON quillway_orders (account, alias) WHERE alias IS NOT NULL;
 
 -- The wallet's store: all that the account has signed.
@@ -485,9 +485,9 @@ $$;
 
 -- Gives the orders after the last that the term has read. It fails if that one is lost, since new orders may then come before it.
 --
--- The ledger takes transfers with refs in any order. So an order is held back while an earlier freeze, unfreeze or admission of its
--- receiver, or of its payee, is pending. If its time has passed it is given with the status 'overdue', only to be closed. The + 0 keeps
--- the planner from reading all earlier orders.
+-- The ledger takes transfers with refs in any order. So an order is held back while an earlier freeze, unfreeze, admission or rekey
+-- of its receiver, or of its payee, is pending; but a freeze is urgent, and waits for no rekey. If its time has passed it is given with
+-- the status 'overdue', only to be closed. The + 0 keeps the planner from reading all earlier orders.
 CREATE OR REPLACE FUNCTION quillway_pending(the_key bytea, the_term text, was_saved bigint, was_decided bigint, after bigint, after_ref bytea, most integer)
   RETURNS SETOF quillway_order_row LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
@@ -502,7 +502,8 @@ BEGIN
       reason, transfer_id, height, even_if_frozen, alias, origin
     FROM quillway_orders AS o LEFT JOIN LATERAL (
       SELECT true AS waits FROM quillway_orders AS e
-      WHERE e.account = the_account AND e.status = 'pending' AND substr(e.receiver, 33, 1) IN ('\x02', '\x03', '\x05')
+      WHERE e.account = the_account AND e.status = 'pending' AND substr(e.receiver, 33, 1) IN ('\x02', '\x03', '\x05', '\x0a')
+        AND (substr(e.receiver, 33, 1), substr(o.receiver, 33, 1)) <> ('\x0a', '\x02')
         AND substr(e.receiver, 1, 32) IN (substr(o.receiver, 1, 32), quillway_payee(o.receiver)) AND e.position + 0 < o.position LIMIT 1) AS earlier ON true
     WHERE account = the_account AND status = 'pending' AND position > after AND NOT quillway_is_in_doubt(o, the_origin)
       AND (waits IS NULL OR substr(receiver, 34, 8) BETWEEN int8send(1) AND now_ms)

@@ -2,11 +2,14 @@ package postgres_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/client/postgres"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -47,6 +50,37 @@ func TestTheQueueGivesOneFreezeOrUnfreezeOfAnAccountAtATime(t *testing.T) {
 		require.Equal(t, want, must(p.text(due)))
 		p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed' WHERE ref = '" + want[:1] + "'")
 	}
+}
+
+func TestAllButAFreezeWaitForAnEarlierRekeyOfTheirReceiver(t *testing.T) {
+	p := onPaperUnder(t, ledger.NewestRuleVersion)
+	rekey := func(ref string, account uint64) postgres.Order {
+		return postgres.Order{Ref: ref, Kind: ledger.Rekey, Approval: p.approval(account, 41)}
+	}
+	p.place([]postgres.Order{
+		rekey("a", 9), {Ref: "b", Kind: ledger.Unfreeze, To: dev(9)},
+		rekey("c", 8), {Ref: "d", To: dev(8), Amount: 1}, {Ref: "e", Kind: ledger.Freeze, To: dev(8)},
+	})
+	const due = "SELECT string_agg(encode(ref, 'escape'), '') FROM quillway_accounts AS a, quillway_pending(chain || address, term, 0, 0, 0, '', 9)"
+	for _, want := range []string{"ace", "bce", "ce", "de"} {
+		require.Equal(t, want, must(p.text(due)))
+		p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed' WHERE ref = '" + want[:1] + "'")
+	}
+}
+
+func TestOrdersThatWaitForATopUpAreJudgedInTheirOrder(t *testing.T) {
+	byRefs(t, func(p *paper, language string) {
+		p.SetPrices(1, 0)
+		p.sends(payer, client.Payment{To: dev(7), Amount: clienttest.Opening - 1})
+		orders := []postgres.Order{order("first", 300), order("second", 300), order("third", 300), order("fourth", 300)}
+		p.place(orders)
+		w := p.startTwin(language)
+		// In a plain ring, a later order would have the next turn.
+		require.Eventually(p, func() bool { return strings.Count(w.log(), `"first" is set aside`) >= 2 }, patience, 10*time.Millisecond)
+		p.sends(7, client.Payment{To: dev(payer), Amount: 500})
+		must(p.open(payer).SendAll(p.ctx, orders))
+		require.Equal(p, "{confirmed,rejected,rejected,rejected}", must(p.text("SELECT array_agg(status ORDER BY position) FROM quillway_orders")))
+	})
 }
 
 func TestMoreOrdersThanAPayerHoldsCanBeSetAsideAndALaterOneIsPaid(t *testing.T) {

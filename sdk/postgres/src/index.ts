@@ -108,7 +108,7 @@ export class Account {
    * and the chain takes one transfer for each ref. Below rule version 4 one pays at a time, and if that one dies or freezes,
    * another takes over within 4 s. It calls `newWallet` each time that it starts afresh.
    *
-   * An order waits for the earlier freezes, unfreezes and admissions of its receiver.
+   * An order waits for the earlier freezes, unfreezes, admissions and rekeys of its receiver.
    *
    * If the wallet's signer throws a `NotAllowedError`, the order is rejected, once the signer has signed a close of its
    * ref. After any other failure it stays pending, and is tried again while later orders go on.

@@ -8,9 +8,10 @@ export const MAX_OPEN_ORDERS = 1 << 14;
  * leave room for later orders.
  */
 export class OpenOrders {
-  readonly #fresh = new Set<string>();
-  /** Since when each has waited only for other orders' outcomes, if it does. */
-  readonly #aside = new Map<string, number | undefined>();
+  /** Their positions. */
+  readonly #fresh = new Map<string, number>();
+  /** `since` is from when each has waited only for other orders' outcomes, if it does. */
+  readonly #aside = new Map<string, { position: number; since: number | undefined; isStalled: boolean }>();
   /** Those that are set aside and not being tried, the next first. */
   readonly #turns: string[] = [];
 
@@ -19,8 +20,8 @@ export class OpenOrders {
   }
 
   /** Says whether the order was not open already. */
-  add(ref: string): boolean {
-    return !this.#aside.has(ref) && !this.#fresh.has(ref) && !!this.#fresh.add(ref);
+  add(ref: string, position: number): boolean {
+    return !this.#aside.has(ref) && !this.#fresh.has(ref) && !!this.#fresh.set(ref, position);
   }
 
   forget(ref: string): void {
@@ -29,15 +30,29 @@ export class OpenOrders {
   }
 
   /** Returns since when the order has waited only for others, if it does. */
-  setAside(ref: string, awaitsOthers: boolean): number | undefined {
-    const since = awaitsOthers ? (this.#aside.get(ref) ?? performance.now()) : undefined;
+  setAside(ref: string, awaitsOthers: boolean, isStalled: boolean): number | undefined {
+    const since = awaitsOthers ? (this.#aside.get(ref)?.since ?? performance.now()) : undefined;
+    this.#aside.set(ref, { position: this.#positionOf(ref), since, isStalled });
     this.#fresh.delete(ref);
-    this.#aside.set(ref, since);
     this.#turns.push(ref);
     return since;
   }
 
+  /**
+   * Gives orders in the queue's order. One that is stalled leaves its turn to the earliest such, or chance would decide which
+   * of them goes first when the obstacle ends.
+   */
   takeTurns(most: number): string[] {
-    return this.#turns.splice(0, most);
+    const turns = this.#turns;
+    for (const [i, ref] of turns.entries()) {
+      const [next, other] = [this.#aside.get(turns[0]!), this.#aside.get(ref)];
+      if (next?.isStalled && other?.isStalled && other.position < next.position)
+        [turns[0], turns[i]] = [ref, turns[0]!];
+    }
+    return turns.splice(0, most).sort((a, b) => this.#positionOf(a) - this.#positionOf(b));
+  }
+
+  #positionOf(ref: string): number {
+    return this.#fresh.get(ref) ?? this.#aside.get(ref)?.position ?? 0;
   }
 }

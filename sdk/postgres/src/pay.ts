@@ -20,7 +20,7 @@ import { OpenOrders } from "./openorders.js";
 import { type OrderRow, tryTermsOf } from "./orders.js";
 import { ExpiredError, JUDGE_AGAIN_MS, Rejecter } from "./reject.js";
 import type { SharedStore } from "./store.js";
-import { canOrder, hasExpired, paymentOf, receiverOf, setsFreeze, type Terms as Order } from "./terms.js";
+import { canOrder, hasExpired, holdsOthersBack, paymentOf, receiverOf, type Terms as Order } from "./terms.js";
 
 /** How often a payer reads the queue from its start, where a restore may have put orders. */
 const RESCAN_MS = 5000;
@@ -122,13 +122,13 @@ export async function payFromQueue(
     if (columns) await database.query("CALL quillway_settle($1, $2, $3, $4, $5, $6, $7, $8, $9)", columns);
     for (const order of orders.filter((_, i) => isDecided[i])) {
       open.forget(order.ref);
-      mustRescan ||= setsFreeze(order);
+      mustRescan ||= holdsOthersBack(order);
     }
     return orders.filter((_, i) => !isDecided[i]);
   }
 
   function setAside(ref: string, cause: unknown): void {
-    const since = open.setAside(ref, cause instanceof FundsInUseError);
+    const since = open.setAside(ref, cause instanceof FundsInUseError, rejecter.isStall(cause));
     if (since !== undefined) return endIfOverdue(ref, since); // or later orders could keep its funds in use for ever
     database.report(new Error(`the order "${ref}" is set aside, to be tried again: ${cause}`, { cause }));
   }
@@ -219,7 +219,7 @@ export async function payFromQueue(
     const rows: OrderRow[] = await store.read<OrderRow>(sql, [last?.position ?? 0, last?.ref, open.room]);
     [last, more] = [rows.at(-1) ?? last, rows.length === MAX_BATCH];
     size = await startAll(
-      rows.filter((row) => isDue(row) && open.add(row.ref.toString())),
+      rows.filter((row) => isDue(row) && open.add(row.ref.toString(), Number(row.position))),
       size,
     );
   }

@@ -44,9 +44,15 @@ export class Rejecter {
   readonly #signal: AbortSignal;
   /** The orders that are on their way to a rejection. */
   #closing = 0;
+  readonly #stalls = new WeakSet<Error>();
 
   constructor(database: Database, wallet: Wallet, signal: AbortSignal) {
     [this.#database, this.#wallet, this.#signal] = [database, wallet, signal];
+  }
+
+  /** Whether an order could be neither paid nor closed, for a reason that all the account's orders share. */
+  isStall(failure: unknown): boolean {
+    return failure instanceof Error && this.#stalls.has(failure);
   }
 
   /** Takes the failure to send an order. Whatever it throws sets the order aside. */
@@ -63,6 +69,7 @@ export class Rejecter {
       this.#wallet.checkCloses(count, { signal: this.#signal }).catch((obstacle: Error) => {
         if (isRefusal(obstacle))
           obstacle.message = `${failure.message}, and no ref can be closed now: ${obstacle.message}`;
+        if (obstacle instanceof Error) this.#stalls.add(obstacle);
         throw obstacle;
       });
     try {

@@ -73,7 +73,7 @@ const needsAmount = (kind: string) => kind === "pay" || kind === "hold";
 export const canOrder = (kind: string) => Object.hasOwn(KINDS, kind);
 
 /** Whether later orders to the same receiver wait for it. */
-export const setsFreeze = ({ kind }: Receiver) => kind === "freeze" || kind === "unfreeze" || kind === "admit";
+export const holdsOthersBack = ({ kind }: Receiver) => ["freeze", "unfreeze", "admit", "rekey"].includes(kind);
 
 export const isPlain = ({ kind, expiresAt }: Receiver) => kind === "pay" && !expiresAt;
 
