@@ -71,8 +71,8 @@ type cancellation struct {
 	outcomes []client.Outcome
 	// name is the outcome of the close of --ref itself, if that was no single payment's ref.
 	name *client.Outcome
-	// isNeverPaid says that the account could close nothing, and could pay nothing.
-	isNeverPaid bool
+	// cannotClose says why the account could close nothing, and could pay nothing.
+	cannotClose string
 	unstopped   error // what it could not end
 }
 
@@ -91,7 +91,7 @@ func (f *cancelFlags) cancel(ctx context.Context, cmd *cobra.Command, c *client.
 	}
 	done, err := f.cancelEach(ctx, c, accounts, accounts, args)
 	// A name is closed wherever a later command with this --from could use it. That can wait for the race above.
-	if err == nil && f.ref != "" && slices.ContainsFunc(done, func(d cancellation) bool { return d.name != nil || d.isNeverPaid }) {
+	if err == nil && f.ref != "" && slices.ContainsFunc(done, func(d cancellation) bool { return d.name != nil || d.cannotClose != "" }) {
 		var rest []source
 		if rest, err = f.otherCurrencies(currenciesOf(ctx, c), named, accounts); err == nil {
 			var more []cancellation
@@ -117,9 +117,11 @@ func (f *cancelFlags) accountsWithOrders(c *client.Client, named source, known c
 	if err != nil {
 		return nil, err
 	}
-	all := f.inCurrencies(named, known, known.known)
+	all, earlier := f.inCurrencies(named, known, known.known), c.Genesis().Settings.Additions().Earlier.ChainID
 	for _, account := range all {
-		if len(all) > 1 && f.hasOrdered(c, ring.Account(c.Genesis().ChainID(), account.address), args) {
+		folder := ring.Account(c.Genesis().ChainID(), account.address)
+		// The record of the network before a refounding is carried over only when the account is first opened.
+		if len(all) > 1 && (f.hasOrdered(c, folder, args) || earlier != ledger.Hash{} && len(args) == 0 && f.hasOrdered(c, folder.On(earlier), args)) {
 			accounts = append(accounts, account)
 		}
 	}
@@ -278,8 +280,8 @@ func (f *cancelFlags) report(cmd *cobra.Command, done []cancellation, isList boo
 
 func (f *cancelFlags) tellOfName(cmd *cobra.Command, d cancellation) {
 	switch {
-	case d.isNeverPaid:
-		cmd.PrintErrf("%s has never been paid, so only this machine will refuse the name %q there.\n", d.asFrom(), f.ref)
+	case d.cannotClose != "":
+		cmd.PrintErrf("%s %s, so only this machine will refuse the name %q there.\n", d.asFrom(), d.cannotClose, f.ref)
 	case d.name == nil:
 	case d.name.Status == client.Rejected:
 		cmd.PrintErrf("The name %q is closed for %s. Rows that another machine has signed under it are NOT cancelled: run this there.\n", f.ref, d.asFrom())
@@ -295,8 +297,7 @@ func (p *payer) hasNumber(t ledger.Transfer) bool {
 			return true
 		}
 	}
-	_, isRefund := client.RefundedID(t.Memo())
-	return isRefund
+	return isRefund(t)
 }
 
 // cancelByID ends the account's transfer or order that has an id. A transfer with a ref may have been signed on any machine.

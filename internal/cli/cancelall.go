@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/keyring"
@@ -25,35 +23,38 @@ func (p *payer) cancelAll(ctx context.Context, d *cancellation) error {
 	planned, unread := readPlanned(p.folder)
 	orders, err := p.openOrders(ctx, func(keyring.OrderNote) bool { return true })
 	d.unstopped = errors.Join(unread, err)
+	waiting := p.waitingAmong(planned)
 	if d.outcomes, err = p.CancelAll(ctx, open); err != nil {
 		return err
-	} else if err := p.closeUnused(ctx, d, p.waitingAmong(planned)); err != nil {
+	} else if err := p.closeInherited(ctx, d, open); err != nil {
+		return err
+	} else if err := p.closeUnused(ctx, d, slices.Sorted(maps.Keys(waiting))); err != nil {
 		return err
 	} else if err := p.endOrders(ctx, d, orders); err != nil {
 		return err
 	}
 	if p.book == nil || slices.ContainsFunc(d.outcomes, isPending) { // the next run does the rest
 		return nil
-	} else if err := cmp.Or(p.endUnnotedOrders(ctx, d), p.endDisplaced(ctx, d)); err != nil {
+	} else if err := cmp.Or(p.endUnnotedOrders(ctx, d), p.endDisplaced(ctx, d, waiting)); err != nil {
 		return exitError{fmt.Errorf("not all is cancelled yet; run the same command again: %w", err), exitUndecided}
 	}
 	return nil
 }
 
 // waitingAmong returns the numbered rows of the payouts that this machine pays in turn. A draft's rows are its order's to end.
-func (p *payer) waitingAmong(planned map[string]ledger.Transfer) (refs []string) {
-	isInTurn := map[string]bool{}
-	for _, ref := range slices.Sorted(maps.Keys(planned)) {
-		name, isNumbered := payout.NameOf(ref, planned[ref])
+func (p *payer) waitingAmong(planned map[string]ledger.Transfer) map[string]ledger.Transfer {
+	isInTurn, waiting := map[string]bool{}, map[string]ledger.Transfer{}
+	for ref, t := range planned {
+		name, isNumbered := payout.NameOf(ref, t)
 		if _, isKnown := isInTurn[name]; isNumbered && !isKnown {
 			marked, err := p.folder.GivenRef(inTurnMark(name))
 			isInTurn[name] = marked != "" || err != nil
 		}
 		if isNumbered && isInTurn[name] {
-			refs = append(refs, ref)
+			waiting[ref] = t
 		}
 	}
-	return refs
+	return waiting
 }
 
 // closeUnused closes those of some refs that this machine has not signed, and that the book lacks.
@@ -93,56 +94,26 @@ func (p *payer) endUnnotedOrders(ctx context.Context, d *cancellation) error {
 	return nil
 }
 
-// endDisplaced closes the next number of each refund or row whose own number has gone to another. Its command would take that one.
-func (p *payer) endDisplaced(ctx context.Context, d *cancellation) error {
-	signed := p.signedByRef()
-	for _, ref := range slices.Sorted(maps.Keys(signed)) {
-		t := signed[ref]
-		e, isUsed := p.book.Use(ref)
-		_, isRefund := client.RefundedID(t.Memo())
-		if !isUsed || decides(e.Transfer, t) || !isRefund && !payout.IsNumbered(ref, t) {
-			continue
-		}
-		book, err := p.readBook(ctx)
-		if book == nil {
-			return cmp.Or(err, client.ErrBookBehind)
-		}
-		next := nextNumberFor(book, ref, t)
-		if next == "" {
-			continue
-		}
-		p.guarded.overruled = map[string]ledger.Transfer{next: t} // so that the close names a refund, and the outcome shows it
-		closed, err := p.CloseRefs(ctx, client.ReasonCancelled, next)
-		if p.guarded.overruled = nil; err != nil {
-			return err
-		} else if d.outcomes = append(d.outcomes, closed...); closed[0].Status != client.Rejected {
-			return fmt.Errorf("the ref %s is not closed", next)
-		} else if e, isUsed := p.bookAfter(ctx).Use(next); !isUsed || !decides(e.Transfer, t) {
-			return fmt.Errorf("another machine may have taken the ref %s", next)
+// closeInherited closes the refs of payments that were pending when the earlier network ended, and that have not been signed again here.
+func (p *payer) closeInherited(ctx context.Context, d *cancellation, signedAgain []ledger.Transfer) error {
+	if p.earlier == "" || p.book == nil {
+		return nil
+	}
+	isClosed := map[ledger.Ref]bool{}
+	for _, t := range signedAgain {
+		isClosed[t.Ref()] = true
+	}
+	var refs []string
+	for ref, t := range p.store.ByRef() {
+		isOpen := t.HasRef() && t.Ref() == ledger.NamedRef(p.Key(), ref) && t.To() != t.From() && p.isUndecided(p.book, ref, t)
+		if isOpen && !isClosed[t.Ref()] && !t.IsSignedFor(p.client.Genesis().ChainID()) {
+			refs = append(refs, ref)
 		}
 	}
-	return nil
-}
-
-// bookAfter is the book with what the wallet has just seen confirmed, or nil.
-func (p *payer) bookAfter(ctx context.Context) *payout.Book {
-	book, _ := p.keptBook(ctx) // one that cannot be read proves nothing
-	return book.refs()
-}
-
-// decides reports whether the user of a number has paid or rejected a refund or a row, and not only taken its number.
-func decides(user, t ledger.Transfer) bool {
-	return termsOfTransfer(user) == termsOfTransfer(t) || user.IsClose() && !client.ClosesAnother(user, t.Memo())
-}
-
-// nextNumberFor returns the lowest free ref among the numbers of a refund or a row, or nothing if one of them has decided it.
-func nextNumberFor(book *sentBook, ref string, t ledger.Transfer) string {
-	for stem, number := strings.TrimRight(ref, "0123456789"), 1; ; number++ {
-		next := stem + strconv.Itoa(number)
-		if e, isUsed := book.Use(next); !isUsed {
-			return next
-		} else if decides(e.Transfer, t) {
-			return ""
-		}
+	if slices.Sort(refs); len(refs) == 0 {
+		return nil
 	}
+	closed, err := p.CloseRefs(ctx, client.ReasonCancelled, refs...)
+	d.outcomes = append(d.outcomes, closed...)
+	return err
 }

@@ -69,7 +69,13 @@ func (p *payer) cancelByName(ctx context.Context, d *cancellation, name string, 
 		err = fmt.Errorf("nothing was cancelled: %q names a payout, and the list of its rows is lost, or it was run by a release that kept none; use --all", name)
 	case found.single != nil && isAlone:
 		d.outcomes, err = p.cancelSigned(ctx, map[string]ledger.Transfer{name: found.single})
-		return err
+		if err != nil || d.outcomes[0].Status != client.Rejected {
+			return err
+		}
+		return p.noteCancelled(ctx, name) // a link with this memo cannot tell this close from that of the payment alone
+	case found.isEmpty() && len(accounts) > 1 && p.isFrozen(ctx): // its close would stay pending, and it has ordered nothing
+		d.cannotClose = "is frozen"
+		return p.noteCancelled(ctx, name)
 	case found.single != nil && found.signed[name] == nil:
 		err = fmt.Errorf("nothing was cancelled: %q names a payout, and also the payment %s; give that id, or use --all", name, found.single.ID(p.client.Genesis().ChainID()))
 	case isAlone:
@@ -90,12 +96,22 @@ func (p *payer) cancelByName(ctx context.Context, d *cancellation, name string, 
 	case errors.Is(err, client.ErrNoRefs):
 		return fmt.Errorf("%q has signed no such ref on this machine, and %w", p.name, err)
 	case isNeverPaid(err) && isAlone:
-		d.isNeverPaid = true
-		return p.folder.Alone(ctx, func() error { return p.folder.NoteCancelled(name) })
+		d.cannotClose = "has never been paid"
+		return p.noteCancelled(ctx, name)
 	case err != nil && (len(d.outcomes) > 0 || d.name != nil):
 		return exitError{fmt.Errorf("not all that has the name is cancelled yet; run the same command again: %w", err), exitUndecided}
 	}
 	return err
+}
+
+func (p *payer) isFrozen(ctx context.Context) bool {
+	account, err := p.client.Account(ctx, p.Key())
+	return err == nil && account.Frozen
+}
+
+// noteCancelled has this machine refuse a name from the account.
+func (p *payer) noteCancelled(ctx context.Context, name string) error {
+	return p.folder.Alone(context.WithoutCancel(ctx), func() error { return p.folder.NoteCancelled(name) })
 }
 
 // cancelSigned cancels payments in the order of their nonces. One from the network before a refounding can be named only by its ref.
@@ -125,6 +141,14 @@ func (p *payer) closeName(ctx context.Context, d *cancellation, name string, fou
 	if book == nil {
 		return cmp.Or(err, client.ErrBookBehind)
 	}
+	renumbered, _ := displacedAmong(book, found.signed)
+	isRenumbered := map[ledger.Ref]bool{}
+	for _, ref := range renumbered {
+		isRenumbered[ledger.NamedRef(p.Key(), ref)] = true
+	}
+	d.outcomes = slices.DeleteFunc(d.outcomes, func(o client.Outcome) bool { // its later number tells what has become of it
+		return o.Status == client.Rejected && o.Transfer != nil && isRenumbered[o.Transfer.Ref()]
+	})
 	if paid := p.paidElsewhere(book, name, found); len(paid) > 0 {
 		outcomes, err := p.CloseRefs(ctx, client.ReasonCancelled, paid...) // which finds them in the book, and sends nothing
 		if d.outcomes = append(withoutRowsIn(outcomes, d.outcomes, name, found), outcomes...); err != nil {
@@ -148,7 +172,7 @@ func withoutRowsIn(paid, outcomes []client.Outcome, name string, found namedOrde
 	spare, isNumbered := map[rowTerms]int{}, map[ledger.Ref]bool{}
 	for _, o := range paid {
 		if o.Transfer != nil {
-			spare[termsOfTransfer(o.Transfer)]++
+			spare[identityOf(o.Transfer)]++
 		}
 	}
 	for ref, t := range found.signed {
@@ -158,8 +182,8 @@ func withoutRowsIn(paid, outcomes []client.Outcome, name string, found namedOrde
 		if o.Status != client.Rejected || o.Transfer == nil || !isNumbered[o.Transfer.Ref()] {
 			return false
 		}
-		spare[termsOfTransfer(o.Transfer)]--
-		return spare[termsOfTransfer(o.Transfer)] >= 0
+		spare[identityOf(o.Transfer)]--
+		return spare[identityOf(o.Transfer)] >= 0
 	})
 }
 

@@ -234,6 +234,12 @@ func TestANameIsCancelledInEveryCurrencyOfItsKey(t *testing.T) {
 	require.Contains(t, s.quillway(1, "cancel --ref june --from firm@USD"), "name that with --from")
 	require.Contains(t, s.quillway(0, "cancel --all --from firm"), "1 of 1 pending")
 	s.quillway(exitRejected, "send --csv pesos.csv --ref june --from firm")
+
+	s.quillway(0, "keys policy freezer --needed 1 dev:204 dev:205")
+	s.quillway(0, "freeze firm@MXN --key dev:204")
+	require.Contains(t, s.quillway(0, "cancel --ref august --from firm"), "firm@MXN is frozen")
+	s.quillway(0, "unfreeze firm@MXN --key dev:204")
+	require.Contains(t, s.quillway(1, "send --csv pesos.csv --ref august --from firm"), "was cancelled")
 }
 
 func (o *office) exits(status int, err error) {
@@ -387,6 +393,104 @@ func TestCancelCallsNoRowCancelledThatAnotherNumberHasPaid(t *testing.T) {
 	t.Setenv("QUILLWAY_HOME", first)
 	require.ErrorContains(t, o.run("cancel --ref may"), "too late")
 	require.Contains(t, o.said.String(), "0 of the 4 payments")
+}
+
+// Each case pays some rows, strands a file, lets another machine pay one, and cancels. The merged file must then pay nothing.
+func TestCancelAllCountsEqualAndWaitingRows(t *testing.T) {
+	for name, c := range map[string]struct{ paid, mine, theirs, left string }{
+		"a waiting row":            {"", "5 6", "5 7", "6"},
+		"an equal row is paid":     {"5", "5 5", "5 7", "5"},
+		"a later equal row":        {"", "5 5", "7 5", "5"},
+		"equal rows sent together": {"", "5 5 5 5", "7 5 5 5", "5"},
+		"all are paid":             {"", "5 6", "6 5", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOffice(t)
+			first := os.Getenv("QUILLWAY_HOME")
+			file := func(amounts string) (rows string) {
+				for amount := range strings.FieldsSeq(amounts) {
+					rows += "ANN," + amount + ",\n"
+				}
+				return rows
+			}
+			if c.paid != "" {
+				require.NoError(t, o.pay(file(c.paid), "--ref may"))
+			}
+			o.strand(file(c.mine), "--ref may")
+			o.loseRecord()
+			require.NoError(t, o.pay(file(c.theirs), "--ref may"))
+			t.Setenv("QUILLWAY_HOME", first)
+			require.NoError(t, o.run("cancel --all"))
+			require.Contains(t, o.said.String(), fmt.Sprintf("%d of %[1]d pending", len(c.left)))
+			if c.left != "" {
+				before, _ := o.Account(ledger.Key{1})
+				o.exits(exitRejected, o.pay(file(c.theirs+" "+c.left), "--ref may"))
+				o.annHas(before)
+			}
+		})
+	}
+}
+
+func TestCancelCallsNothingCancelledThatThisMachineHasPaidUnderTheNextNumber(t *testing.T) {
+	for _, amount := range []string{" 5", "", "a row"} {
+		o := newOffice(t)
+		refund, first := "refund "+o.deposit(50), os.Getenv("QUILLWAY_HOME")
+		mine, rival := func(o *office) error { return o.run(refund + amount + " --ref cup") }, func() error { return o.run(refund + " 7 --ref plate") }
+		retry := mine
+		if amount == "a row" {
+			mine, rival = func(o *office) error { return o.pay("ANN,5,\n", "--ref cup") }, func() error { return o.pay("ANN,7,\n", "--ref cup") }
+			retry = func(o *office) error { return o.pay("ANN,7,\nANN,5,\n", "--ref cup") }
+		}
+		o.lose(mine)
+		o.loseRecord()
+		require.NoError(t, rival())
+		t.Setenv("QUILLWAY_HOME", first)
+		require.NoError(t, retry(o))
+		require.NoError(t, o.run("cancel --all"))
+		require.Contains(t, o.said.String(), "0 of 0", amount)
+		require.ErrorContains(t, o.run("cancel --ref cup"), "too late")
+		require.Contains(t, o.said.String(), "0 of the", amount)
+	}
+}
+
+func TestCancelAllEndsWhatWasPendingAtARefounding(t *testing.T) {
+	o := newOffice(t)
+	send := "send " + ledger.Key{1}.Address() + " 5 --ref "
+	rent := "send " + ledger.Key{1}.Address() + " 9 --ref rent"
+	require.NoError(t, o.run(send+"paid"))
+	o.strand("ANN,5,\nANN,6,\n", "--ref may")
+	o.lose(func(lossy *office) error { return lossy.run(rent) })
+	o.moveTo(o.Refound(o.Seal()))
+	for _, count := range []string{"3 of 3", "0 of 0"} {
+		require.NoError(t, o.run("cancel --all"))
+		require.Contains(t, o.said.String(), count)
+	}
+	o.exits(exitRejected, o.run(rent))
+	o.exits(exitRejected, o.pay("ANN,5,\nANN,6,\n", "--ref may"))
+	require.NoError(t, o.run(send+"paid"))
+	o.annHas(5)
+}
+
+func TestCancelAllRejectsNothingThatALostBookHadAsPaid(t *testing.T) {
+	o := newOffice(t)
+	require.NoError(t, o.run("send "+ledger.Key{1}.Address()+" 5 --ref paid"))
+	folder := keyring.Keyring(os.Getenv("QUILLWAY_HOME")).Account(o.Genesis.ChainID(), ledger.KeyOf(ledger.DevKey(0)))
+	require.NoError(t, errors.Join(os.RemoveAll(folder.StorePath()+".book"), os.RemoveAll(folder.StorePath()+".checkpoint")))
+	o.moveTo(o.Refound(o.Seal()))
+	require.Error(t, o.run("cancel --all"))
+	require.Empty(t, o.Sent(ledger.KeyOf(ledger.DevKey(0))))
+}
+
+func TestALinkIsRefusedOnlyIfItsMemoWasCancelledByName(t *testing.T) {
+	for way, paid := range map[string]uint64{"--ref bill": 0, "--all": 5} {
+		o := newOffice(t)
+		link, err := client.Link{To: ledger.Key{1}, Amount: 5, Memo: "bill"}.Text(o.Genesis.ChainID())
+		require.NoError(t, err)
+		o.lose(func(lossy *office) error { return lossy.run("send " + ledger.Key{1}.Address() + " 5 --ref bill") })
+		require.NoError(t, o.run("cancel "+way))
+		require.Equal(t, paid == 0, o.run("send "+link) != nil)
+		o.annHas(paid)
+	}
 }
 
 func TestADraftThatWasCorrectedLeavesNoTrace(t *testing.T) {

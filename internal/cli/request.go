@@ -84,6 +84,8 @@ func (f *sendFlags) sendLink(ctx context.Context, cmd *cobra.Command, c *client.
 		signed, _ := p.store.Find(link.Ref())
 		if single, _ := p.store.Find(link.Memo); err == nil && signed == nil && single == nil && !f.dryRun { // its close would be that payment's own
 			err = p.refuseCancelledName(ctx, link.Memo, link.Ref())
+		} else if err == nil && signed == nil && !f.dryRun {
+			err = p.refuseNotedCancel(link.Memo)
 		} else if signed != nil && errors.Is(err, client.ErrLinkExpired) {
 			link.Expires = time.Time{}
 			payment, err = link.Payment()
