@@ -246,6 +246,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [What a whole bucket is](what-a-whole-bucket-is.md)
 - [What a `cancel` that succeeds means](what-cancel-means.md)
 - [What a client can make a pool do](what-clients-cost-a-pool.md)
+- [What testers found after e266838b](what-testers-found.md)
 - [Which losses and wrong answers rule version 4 ends](what-version-4-ends.md)
 - [Where the time goes, with 200 signers and quick blocks](where-the-time-goes.md)
 - [Which promises are still broken under rule version 4](which-promises-hold.md)

@@ -802,6 +802,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A gateway said anchored of an anchor that its own base node had dropped](bug-e266838b-core-4.md)
 - [`rekey` did not say that a replaced key was still a follower](bug-e266838b-doors-1.md)
 - [A stranger could learn whether an address was a customer's](bug-e266838b-doors-2.md)
+- [A stranger's refused change of keys cost a look-up for each generation](bug-e266838b-doors-3.md)
 - [A payment that left just the reserve, and then a close, made every pool spin for good](bug-e266838b-inputs-1.md)
 - [Small payments to an account with unfunded bulk transfers stopped blocks for a minute](bug-e266838b-inputs-2.md)
 - [A gateway said that no block had a row which it had confirmed](bug-e266838b-inputs-3.md)
@@ -889,6 +890,10 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A master was made from a passkey that could never leave its device](bug-e266838b-public-3.md)
 - [A new pain.001 passed for paid on a second machine](bug-e266838b-public-4.md)
 - [A link with sorted fields was paid when cut short, and again when whole](bug-e266838b-public-6.md)
+- [A payment was rejected because of a freeze that was ordered after it](bug-e266838b-queues-1.md)
+- [An order that is held back loses its funds to a later one](bug-e266838b-queues-2.md)
+- [The upgrade from version 5 waited without limit, and stopped the running replicas](bug-e266838b-queues-3.md)
+- [An unfreeze overtook an earlier rekey, and the stolen key spent](bug-e266838b-queues-4.md)
 - [A cold start replaced blocks that its bucket said it had had](bug-e266838b-restores-1.md)
 - [verify passed a bucket whose snapshot had lost its mandate](bug-e266838b-restores-2.md)
 - [A restore replayed up to lost heads, and stayed there](bug-e266838b-restores-3.md)
@@ -930,6 +935,13 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [After a minute of failed turns, a lost lock stopped the chain](bug-e266838b-stalls-2.md)
 - [After a minute of failed turns, one signer with a hung disk stopped the chain](bug-e266838b-stalls-3.md)
 - [A frozen folder bucket grew a gateway's heap again](bug-e266838b-storage-12.md)
+- [`cancel --all` missed a waiting row whose number another machine had taken](bug-e266838b-tenders-1.md)
+- [`cancel --all` called a paid refund cancelled](bug-e266838b-tenders-2.md)
+- [A link was paid after `cancel --ref` of its memo](bug-e266838b-tenders-4.md)
+- [`cancel --all` took an equal, paid row for one that had lost its number](bug-e266838b-tenders-5.md)
+- [`cancel --ref` listed one refund as cancelled and as paid](bug-e266838b-tenders-6.md)
+- [`cancel --ref` could not succeed while another currency's account was frozen](bug-e266838b-tenders-7.md)
+- [`cancel --all` missed what was pending at a refounding](bug-e266838b-tenders-8.md)
 - [Holds that overlapped each paid a new pocket's two reserves](bug-e266838b-tills-1.md)
 - [A run that had signed and sent exited with 1](bug-e266838b-tills-10.md)
 - [An unfreeze that was run again undid a later freeze](bug-e266838b-tills-11.md)
@@ -948,8 +960,11 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Publish could not be run for an account that replicas pay from](bug-e266838b-upgrades-7.md)
 - [After a refounding, a truthful --never-paid had a cancelled row paid](bug-e266838b-upgrades-8.md)
 - [After a refounding, a ref that a seizure had displaced was called paid](bug-e266838b-upgrades-9.md)
+- [A freeze was called confirmed by an old one, and the account was not frozen](bug-e266838b-verdicts-1.md)
 - [After publishing on a refounded network, a payout's row was paid twice](bug-e266838b-verdicts-2.md)
+- [A book that e266838b had reconciled stopped after the upgrade](bug-e266838b-verdicts-3.md)
 - [A clock that was stepped forward stretched every later deadline](bug-e266838b-verdicts-4.md)
+- [A hole that e266838b had accepted was forgotten, and a ref in the record was paid again](bug-e266838b-verdicts-5.md)
 - [TypeScript's `sendAll` paid, and then threw](bug-e266838b-wallets-1.md)
 - [On a refounded network, a pending payment with no ref could never be decided](bug-e266838b-wallets-10.md)
 - [After the switch, `Check` called paid rows rejected, and pending rows were closed](bug-e266838b-wallets-11.md)
