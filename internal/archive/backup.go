@@ -52,7 +52,7 @@ type Backup struct {
 	tail      atomic.Pointer[tail] // nil until the bucket has been listed
 	end       atomic.Uint64        // of the segments, if they went beyond the tail
 	sealed    atomic.Uint64        // the segments are known to go on to just below this height
-	noted     atomic.Uint64        // the height in the note of its end, when it was first listed
+	noted     atomic.Uint64        // the height in the note of its end, when it was first listed or since lowered
 	snapshots atomic.Pointer[[]savedSnapshot]
 	listing   snapshotListing
 	records   *lru.Cache[string, []blockRecord] // by the name of a segment's folder or a tail object

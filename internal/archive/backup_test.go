@@ -375,3 +375,24 @@ func TestAGatewayKnowsThatItsBucketWentFurtherThoughTheNewestObjectsAreGone(t *t
 		require.EqualValues(t, 30, NewBackup(in, s.genesis).refreshed(t).Reached(), "the note must not be lowered")
 	})
 }
+
+func TestTheNoteOfABucketsEndIsLoweredOnlyOnceTheNetworkGoesOnBelowIt(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(1, 1), newBucket()
+		require.NoError(t, in.Put(t.Context(), endObject, endNote(30)))
+		x, n := s.live(t, in, 10)
+		requireReached := func(height uint64, why string) {
+			time.Sleep(2 * relistInterval)
+			require.Equal(t, height, x.Backup().Reached(), why)
+			require.Equal(t, height, NewBackup(in, s.genesis).refreshed(t).Reached(), why)
+		}
+		n.behind.Store(true)
+		n.growTo(15, time.Second)
+		n.behind.Store(false)
+		requireReached(30, "blocks that it caught up on may be the old ones")
+		n.growTo(16, time.Second)
+		requireReached(16, "a new block has taken a lost one's place")
+		n.growTo(20, time.Second)
+		requireReached(20, "the note follows the new chain")
+	})
+}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -38,22 +39,31 @@ func (a *Archive) readEnd(ctx context.Context, name string) (height uint64, _ er
 	return height, nil
 }
 
-// An endWriter keeps the note at most relistInterval behind the tail. It never lowers it: blocks that the bucket has lost may be
-// in another copy.
+// An endWriter keeps the note at most relistInterval behind the tail. Blocks that the bucket has lost may be in another copy, so
+// it lowers the note only once the network has gone on without them.
 type endWriter struct {
 	*Archive
 	written time.Time
 	noted   uint64
+	fresh   uint64 // the first height that neither chain nor bucket had when the node had caught up; 0 while it has not
 }
 
 func (w *endWriter) step(ctx context.Context) (worked bool, _ error) {
 	newest, found := w.backup.Newest()
-	if !found || newest.Height <= max(w.noted, w.backup.noted.Load()) || time.Since(w.written) < relistInterval || !w.backsUp() {
+	if !w.backup.IsListed() || !w.backsUp() {
+		w.fresh = 0
+		return false, nil
+	}
+	w.fresh = cmp.Or(w.fresh, max(w.chain.Tip().Height, newest.Height)+1)
+	inherited := w.backup.noted.Load()
+	isNews := newest.Height > inherited || newest.Height >= w.fresh
+	if !found || !isNews || newest.Height <= w.noted || time.Since(w.written) < relistInterval {
 		return false, nil
 	}
 	err := w.bucket.Put(ctx, endObject, endNote(newest.Height))
 	if err == nil {
 		w.written, w.noted = time.Now(), newest.Height
+		w.backup.noted.Store(min(inherited, newest.Height))
 	}
 	return false, err
 }

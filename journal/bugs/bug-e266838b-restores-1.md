@@ -6,6 +6,6 @@
 
 **Cause.** Only the tools read that note. I had kept it from running gateways, for fear of a note that was left too high.
 
-**Fix.** Every reader takes the note at its first listing, so the bucket is unread until the chain has got that far. Only `set-aside` lowers it. If e266838b's `set-aside` has left it high, a cold start waits for that bucket until the chain has passed it, or for `stop-waiting`.
+**Fix.** Every reader takes the note at its first listing, so the bucket is unread until the chain has got that far. `set-aside` lowers it, and since anchors-1 so does a new block below it.
 
 **Tests.** `TestAGatewayKnowsThatItsBucketWentFurtherThoughTheNewestObjectsAreGone`.
