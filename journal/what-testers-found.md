@@ -18,3 +18,18 @@ Each tester was a model that had written none of the code, and had 15 to 40 minu
 The clients' record had four runs on e266838b, with 284 faults and 142,787 transfers. Nothing confirmed was lost, nothing forked, and no ref was paid twice. It has not been run on the fixes.
 
 **`cancel` keeps yielding losses.** Both of its testers found ways for it to exit with 0 before a payment was made, mostly where a numbered row or refund has lost its number to another machine. If the next tester finds another, its design should change.
+
+## The scripts of e266838b's bugs
+
+On bebcc7fa, 150 of the 160 held. These did not:
+
+| Script | Why |
+|---|---|
+| ledgered-3, -4, -5 | A right answer needs those waits. They are record-4, -6 and -5 of the known issues. |
+| ledgered-6 | If every disk goes back, nothing is left to remember a block. It is record-8. |
+| ledgered-8 | The interface asks a gateway that is cut off to end a wait early. |
+| ledgered-7, marks-3 | Open, and in the known issues. |
+| upgrades-5, -6 | They are about old programs. The guide now says what those do. |
+| upgrades-3 | The script gives the old advice. A copy with `--no-ref`, which the error now advises, holds. |
+
+The fixes of the finds doors, queues, anchors and tenders, and of most of verdicts, have had no new tester.

@@ -779,6 +779,8 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A replaced key kept powers that nobody had told its owner of](bug-e266838b-K5.md)
 - [With no right to delete, a bucket stopped being a backup](bug-e266838b-K8.md)
 - [The simulator's blocks took any backlog](bug-e266838b-Q18.md)
+- [Blocks that were given up held up every later cold start](bug-e266838b-anchors-1.md)
+- [A node on a losing fork exited, where it used to halt with an alarm](bug-e266838b-anchors-2.md)
 - [A restore skipped blocks that only the votes had, and then deleted them](bug-e266838b-backups-1.md)
 - [One damaged manifest made last-balances give up later payments](bug-e266838b-backups-2.md)
 - [bucket verify passed a copy with no balances.bin](bug-e266838b-backups-3.md)
@@ -830,6 +832,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [The guide to founding failed with a currency, and the summary denied the openers](bug-e266838b-launch-4.md)
 - [With blocks slower than 2 s, an exchange did not get its 15 blocks](bug-e266838b-launch-5.md)
 - [A hold for a payee with no account was confirmed, and could not be taken](bug-e266838b-launch-6.md)
+- [The explorer's Settings page gave a wrong interval and a wrong rule for keepers](bug-e266838b-launch-7.md)
 - [An opening row with no money opened no account](bug-e266838b-launch-8.md)
 - [`order sign` passed an exchange with no deadline](bug-e266838b-launch-9.md)
 - [With a token, a gateway said `not_found` of a paid ref and of its receipt](bug-e266838b-ledgered-1.md)
