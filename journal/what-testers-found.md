@@ -33,3 +33,13 @@ On bebcc7fa, 150 of the 160 held. These did not:
 | upgrades-3 | The script gives the old advice. A copy with `--no-ref`, which the error now advises, holds. |
 
 The fixes of the finds doors, queues, anchors and tenders, and of most of verdicts, have had no new tester.
+
+## The scripts of earlier releases' bugs
+
+On 1b94f711, 137 of the 158 held, and none showed a relapse. Seventeen of the rest prove nothing on e266838b either, or are the open record-4, -5, -6 and -8. Three of those were ended by hand. Four more could not set their scenes:
+
+| Script | Why |
+|---|---|
+| rules-5, -7 | Their `cp -a` replaces the votes' new hard links, so the votes count as a copy. They hold with `--no-preserve=links`. |
+| leads-4 | It gives `--name` twice, which is now refused. |
+| outside-2 | It builds a program with a call that 72e50e95 lacks. |
