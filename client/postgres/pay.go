@@ -38,7 +38,7 @@ var (
 // and the chain takes one transfer for each ref. Below rule version 4 one pays at a time, and if that one dies or freezes,
 // another takes over within 4 s. It calls newWallet each time that it starts afresh.
 //
-// An order waits for the earlier freezes, unfreezes, admissions and rekeys of its receiver.
+// An order waits for the earlier freezes, unfreezes, admissions and rekeys of its receiver. If such a rekey is rejected, so is the order.
 //
 // If the wallet's signer fails with client.ErrNotAllowed, the order is rejected, once the signer has signed a close of its ref.
 // After any other failure it stays pending, and is tried again while later orders go on.
@@ -109,6 +109,7 @@ func (p *payer) payable(rows []placedOrder) (orders []Order) {
 		if o.unreadable != nil {
 			p.setAside(o.Ref, o.unreadable)
 		} else {
+			o.barred = barredError(o.Reason)
 			orders = append(orders, o.Order)
 		}
 	}
@@ -199,8 +200,10 @@ func (p *payer) send(orders []Order, judged func()) ([]client.Outcome, error) {
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
 	defer judged()
-	if slices.ContainsFunc(orders, Order.hasExpired) {
-		return nil, errExpired
+	for _, o := range orders {
+		if err := o.obstacle(); err != nil {
+			return nil, err
+		}
 	}
 	return p.wallet.SendAll(ctx, paymentsOf(orders), client.Options{Singly: true, Signed: func() {
 		judged()

@@ -126,6 +126,19 @@ BEGIN
   END IF;
 END $$;
 
+-- Bars the orders that wait for a rekey which has been rejected, since the old key could spend what they pay or free. A pending order
+-- that has a reason is only to be closed. A freeze waits for no rekey, and the orders after the account's next rekey go by that one.
+CREATE OR REPLACE FUNCTION quillway_bar_after_rekey(the_account integer, the_ref bytea) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  WITH rekey AS MATERIALIZED (SELECT position, substr(receiver, 1, 32) AS address FROM quillway_orders WHERE account = the_account AND ref = the_ref),
+    later AS MATERIALIZED (
+      SELECT ref, substr(receiver, 33, 1) AS kind, bool_or(substr(receiver, 33, 1) = '\x0a') OVER (ORDER BY o.position) AS has_next
+      FROM quillway_orders AS o, rekey
+      WHERE account = the_account AND status = 'pending' AND o.position > rekey.position AND address IN (substr(receiver, 1, 32), quillway_payee(receiver)))
+  UPDATE quillway_orders AS o SET reason = 'it waited for the rekey "'::bytea || the_ref || '", which was rejected'::bytea
+    FROM later WHERE account = the_account AND o.ref = later.ref AND status NOT IN ('confirmed', 'rejected') AND NOT has_next AND kind <> '\x02';
+END $$;
+
 -- Writes down what the chain has decided. A paid ref takes the terms of its transfer, since a restore may have let another order have
 -- its row. It passes over the rows that another replica has written, or that a restore has lost.
 CREATE OR REPLACE PROCEDURE quillway_settle(the_key bytea, refs bytea[], statuses text[], reasons bytea[], ids text[], heights bigint[],
@@ -145,6 +158,9 @@ BEGIN
     UPDATE quillway_orders SET (status, reason, transfer_id, height, receiver, amount, memo) = (r.status, r.reason, r.id, r.height, r.receiver, r.amount, r.memo)
       WHERE account = the_account AND ref = r.ref AND status NOT IN ('confirmed', 'rejected');
     any_changed := any_changed OR FOUND;
+    IF FOUND AND r.status = 'rejected' AND substr(r.receiver, 33, 1) = '\x0a' THEN
+      PERFORM quillway_bar_after_rekey(the_account, r.ref);
+    END IF;
   END LOOP;
   UPDATE quillway_accounts SET decided = decided + 1 WHERE id = the_account AND any_changed;
 END $$;

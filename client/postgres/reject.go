@@ -8,10 +8,15 @@ import (
 	"github.com/tallyport/quillway/client"
 )
 
-// A rejection is for good. So this file closes an order's ref only for the order's own terms, for its expiry, or for a state of the
-// ledger that is proven while the close can be paid.
+// A rejection is for good. So this file closes an order's ref only for the order's own terms, for its expiry, for a rekey before it that
+// failed, or for a state of the ledger that is proven while the close can be paid.
 
 var errExpired = errors.New("the order's time has passed")
+
+// A barredError is the reason that the queue gave a pending order: a rekey for which it waited was rejected.
+type barredError string
+
+func (e barredError) Error() string { return string(e) }
 
 // A stalledError is for an order that can be neither paid nor closed, for a reason that all the account's orders share.
 type stalledError struct{ error }
@@ -52,7 +57,8 @@ func (p *payer) rejectIfLasting(order Order, failure error) ([]client.Outcome, e
 
 // isOwnFault reports whether nothing that happens later could let the order be paid.
 func isOwnFault(failure error) bool {
-	return errors.Is(failure, errExpired) || errors.Is(failure, client.ErrInvalidPayment) || errors.Is(failure, client.ErrRefReused)
+	return errors.Is(failure, errExpired) || errors.As(failure, new(barredError)) ||
+		errors.Is(failure, client.ErrInvalidPayment) || errors.Is(failure, client.ErrRefReused)
 }
 
 // isForState leaves out what other orders may or may not take.

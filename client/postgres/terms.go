@@ -39,6 +39,8 @@ type Order struct {
 	Pocket   *ledger.Pocket
 	HoldFor  time.Duration
 	Approval ledger.Approval
+
+	barred barredError // why the queue has it closed, if it does
 }
 
 func (o Order) payment() client.Payment {
@@ -63,6 +65,16 @@ func paymentsOf(orders []Order) []client.Payment {
 func (o Order) isPlain() bool { return o.Kind == ledger.Pay && o.ExpiresAt.IsZero() }
 
 func (o Order) hasExpired() bool { return !o.ExpiresAt.IsZero() && time.Now().After(o.ExpiresAt) }
+
+// obstacle is why an order must not be signed, whatever the ledger says.
+func (o Order) obstacle() error {
+	if o.barred != "" {
+		return o.barred
+	} else if o.hasExpired() {
+		return errExpired
+	}
+	return nil
+}
 
 func canOrder(kind ledger.TransferKind) bool {
 	return kind == ledger.Pay || kind == ledger.Hold || kind == ledger.Rekey || kind.ByFreezer()

@@ -68,6 +68,44 @@ func TestAllButAFreezeWaitForAnEarlierRekeyOfTheirReceiver(t *testing.T) {
 	}
 }
 
+// The payer is no opener, so its rekeys are rejected.
+func TestTheOrdersThatWaitForARejectedRekeyAreRejectedToo(t *testing.T) {
+	byRefs(t, func(p *paper, language string) {
+		p.SetSettings(func(s *ledger.Settings) { s.SetOpeners(0, []ledger.Key{dev(7)}) })
+		pocket := &ledger.Pocket{Home: dev(payer), Payee: dev(9), Takers: ledger.SoleKey(dev(9))}
+		orders := []postgres.Order{
+			{Ref: "before", To: dev(9), Amount: 1},
+			{Ref: "rekey", Kind: ledger.Rekey, Approval: p.approval(9, 41)},
+			{Ref: "payment", To: dev(9), Amount: 5},
+			{Ref: "hold", Kind: ledger.Hold, Pocket: pocket, Amount: 9, HoldFor: time.Hour},
+			{Ref: "another's", To: dev(8), Amount: 1},
+		}
+		p.place(orders)
+		p.startTwin(language)
+		results := must(p.open(payer).SendAll(p.ctx, orders))
+		require.Equal(p, "{confirmed,rejected,rejected,rejected,confirmed}", must(p.text("SELECT array_agg(status ORDER BY position) FROM quillway_orders")))
+		for _, result := range results[2:4] {
+			require.Equal(p, `refused: it waited for the rekey "rekey", which was rejected`, result.Reason)
+		}
+		require.Equal(p, client.Confirmed, must(p.open(payer).Send(p.ctx, postgres.Order{Ref: "knowingly", To: dev(9), Amount: 5})).Status)
+	})
+}
+
+func TestARejectedRekeyBarsAnUnfreezeButNoFreezeAndNothingAfterTheNextRekey(t *testing.T) {
+	p := onPaperUnder(t, ledger.NewestRuleVersion)
+	p.place([]postgres.Order{
+		{Ref: "a", Kind: ledger.Rekey, Approval: p.approval(9, 41)},
+		{Ref: "b", Kind: ledger.Freeze, To: dev(9)},
+		{Ref: "c", Kind: ledger.Unfreeze, To: dev(9)},
+		{Ref: "d", Kind: ledger.Admit, To: dev(9)},
+		{Ref: "e", Kind: ledger.Rekey, Approval: p.approval(9, 42)},
+		{Ref: "f", Kind: ledger.Unfreeze, To: dev(9)},
+	})
+	key, receiver := must(p.text("SELECT chain || address FROM quillway_accounts")), must(p.text("SELECT receiver FROM quillway_orders WHERE ref = 'a'"))
+	p.exec(fmt.Sprintf("CALL quillway_settle('%s', '{a}', '{rejected}', '{refused}', ARRAY[''], '{0}', ARRAY['%s'::bytea], '{0}', ARRAY[''::bytea])", key, receiver))
+	require.Equal(t, "cd", must(p.text("SELECT string_agg(encode(ref, 'escape'), '' ORDER BY ref) FROM quillway_orders WHERE status = 'pending' AND reason <> ''")))
+}
+
 func TestOrdersThatWaitForATopUpAreJudgedInTheirOrder(t *testing.T) {
 	byRefs(t, func(p *paper, language string) {
 		p.SetPrices(1, 0)

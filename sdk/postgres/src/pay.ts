@@ -18,7 +18,7 @@ import {
 import { type Database, MAX_BATCH, POLL_MS, RETRY_MS, sleep } from "./database.js";
 import { OpenOrders } from "./openorders.js";
 import { type OrderRow, tryTermsOf } from "./orders.js";
-import { ExpiredError, JUDGE_AGAIN_MS, Rejecter } from "./reject.js";
+import { BarredError, ExpiredError, JUDGE_AGAIN_MS, Rejecter } from "./reject.js";
 import type { SharedStore } from "./store.js";
 import { canOrder, hasExpired, holdsOthersBack, paymentOf, receiverOf, type Terms as Order } from "./terms.js";
 
@@ -99,6 +99,7 @@ export async function payFromQueue(
     signal.throwIfAborted();
     signal.addEventListener("abort", end);
     try {
+      for (const { barred } of orders) if (barred) throw new BarredError(barred);
       if (orders.some(hasExpired)) throw new ExpiredError();
       return await wallet.sendAll(orders.map(paymentOf), { signal: call.signal, onSigned, singly: true });
     } finally {
@@ -176,7 +177,7 @@ export async function payFromQueue(
     for (const row of rows) {
       const terms = tryTermsOf(row);
       if (terms instanceof Error) setAside(row.ref.toString(), terms);
-      else orders.push(terms);
+      else orders.push({ ...terms, barred: row.reason.toString() });
     }
     while (orders.length > 0 && !signal.aborted) {
       const [batch, began] = [orders.splice(0, size), performance.now()];

@@ -1,5 +1,5 @@
-// A rejection is for good. So this closes an order's ref only for the order's own terms, for its expiry, or for a state of
-// the ledger that is proven while the close can be paid.
+// A rejection is for good. So this closes an order's ref only for the order's own terms, for its expiry, for a rekey before
+// it that failed, or for a state of the ledger that is proven while the close can be paid.
 
 import {
   BelowReserveError,
@@ -24,9 +24,12 @@ export class ExpiredError extends Error {
   override message = "the order's time has passed";
 }
 
+/** The reason that the queue gave a pending order: a rekey for which it waited was rejected. */
+export class BarredError extends Error {}
+
 /** Whether nothing that happens later could let the order be paid. */
 const isOwnFault = (failure: unknown): boolean =>
-  failure instanceof ExpiredError || failure instanceof InvalidPaymentError || failure instanceof RefReusedError;
+  [ExpiredError, BarredError, InvalidPaymentError, RefReusedError].some((kind) => failure instanceof kind);
 
 /** It leaves out what other orders may or may not take. */
 const isForState = (failure: unknown): boolean => isRefusal(failure) && !(failure instanceof FundsInUseError);

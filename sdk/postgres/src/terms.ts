@@ -66,6 +66,8 @@ export interface Terms extends Receiver {
   amount: bigint;
   memo: Buffer;
   evenIfFrozen: boolean;
+  /** Why the queue has it closed, if it does. */
+  barred?: string;
 }
 
 const needsAmount = (kind: string) => kind === "pay" || kind === "hold";
@@ -79,7 +81,7 @@ export const isPlain = ({ kind, expiresAt }: Receiver) => kind === "pay" && !exp
 
 export const hasExpired = ({ expiresAt }: { expiresAt?: Date }) => !!expiresAt && Date.now() > +expiresAt;
 
-export const paymentOf = ({ expiresAt, ...terms }: Terms) => ({
+export const paymentOf = ({ expiresAt, barred: _, ...terms }: Terms) => ({
   ...terms,
   expiresMs: expiresAt && Math.min(Math.max(+expiresAt - Date.now(), 1), LONGEST_LIFE_MS),
 });
