@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/client/internal/once"
@@ -38,7 +40,8 @@ var ErrRefundTooLarge = errors.New("that is more than is left of the payment")
 // RefundedID returns the payment that a memo says it refunds. Anyone can write a memo, so check that the money is from that payment's receiver.
 func RefundedID(memo []byte) (id ledger.Hash, says bool) {
 	rest, says := bytes.CutPrefix(memo, []byte(refundMark))
-	if !says || len(rest) != len(id)+refundNameBytes {
+	isText := utf8.Valid(rest) && !bytes.ContainsFunc(rest, unicode.IsControl) // two hashes are that less than once in 10^16
+	if !says || len(rest) != len(id)+refundNameBytes || isText {
 		return id, false
 	}
 	return ledger.Hash(rest), true

@@ -103,3 +103,11 @@ func TestAHoleInHistoryStopsNoRefund(t *testing.T) {
 		require.ErrorIs(r, err, client.ErrRefundTooLarge, "the book has the three that no gateway shows")
 	})
 }
+
+func TestAMemoOfTextIsNoRefundThoughItHasTheMarkAndTheLength(t *testing.T) {
+	for _, text := range []string{"refund: order 1234, of which two items came back broken", "refund: café 1234, of which two items came back broken"} {
+		require.Len(t, text, 55)
+		_, says := client.RefundedID([]byte(text))
+		require.False(t, says, text)
+	}
+}

@@ -9,9 +9,18 @@ export const NAME_BYTES = 16;
 
 const NAMED_CLOSE = /^(cancelled|expired|nonce_used|insufficient_funds|refused):(.{32})$/s;
 
+/** Two hashes are text less than once in 10^16. */
+function isText(bytes: Uint8Array): boolean {
+  try {
+    return !/\p{Cc}/u.test(new TextDecoder("utf-8", { fatal: true }).decode(bytes));
+  } catch {
+    return false;
+  }
+}
+
 /** The payment that a memo says it refunds. Anyone can write a memo, so check that the money is from that payment's receiver. */
 export const refundedId = (memo: Uint8Array): string | undefined =>
-  memo.length === MARK.length + 32 + NAME_BYTES && equal(memo.subarray(0, MARK.length), MARK)
+  memo.length === MARK.length + 32 + NAME_BYTES && equal(memo.subarray(0, MARK.length), MARK) && !isText(memo)
     ? toHex(memo.subarray(MARK.length, -NAME_BYTES))
     : undefined;
 

@@ -107,6 +107,7 @@ describe("a shop", { timeout: 3 * PATIENCE_MS }, () => {
     await assert.rejects(shop.newRefund(id, { amount: 300n, name: "saucer", ...patiently }), { left: 200n });
     const { status, transfer } = await shop.send(await shop.newRefund(id, patiently), patiently);
     assert.deepEqual([reached(status), transfer.amount, refundedId(transfer.memo)], [true, 200n, id]);
+    assert.equal(refundedId(Buffer.from("refund: order 1234, of which two items came back broken")), undefined);
     await assert.rejects(shop.newRefund(id, { name: "more", ...patiently }), RefundTooLargeError);
     await assert.rejects(client.wallet(home).newRefund(id, patiently), /only that account/);
   });
