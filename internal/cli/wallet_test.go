@@ -539,7 +539,9 @@ func (s *shell) printsAsItSays(program string, command *exec.Cmd) {
 	output, promises := "\n"+s.expect(0, command), regexp.MustCompile(`prints: (.*)`).FindAllStringSubmatch(program, -1)
 	require.NotEmpty(s, promises)
 	for _, promise := range promises {
-		at := regexp.MustCompile(`\n` + regexp.QuoteMeta(promise[1]) + `\s`).FindStringIndex(output)
+		// A command shows the highest status that it can prove, and a base block may come while it runs.
+		line := strings.Replace(regexp.QuoteMeta(promise[1]), "confirmed in block", "(confirmed|anchored|final) in block", 1)
+		at := regexp.MustCompile(`\n` + line + `\s`).FindStringIndex(output)
 		require.NotNil(s, at, "%q is not in:%s", promise[1], output)
 		output = output[at[1]-1:]
 	}

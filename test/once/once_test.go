@@ -248,7 +248,7 @@ func TestATillGetsAProofOfPaidOrOfNever(t *testing.T) {
 		return true
 	})
 	r.awaitBlocks(1)
-	require.Equal(t, "confirmed", r.outcome(0, t.TempDir(), strings.Replace(send, "7s", "1m", 1)+"paid").Status)
+	require.Regexp(t, "^(confirmed|anchored|final)$", r.outcome(0, t.TempDir(), strings.Replace(send, "7s", "1m", 1)+"paid").Status)
 
 	began := time.Now()
 	require.Equal(t, "expired", r.outcome(3, t.TempDir(), send+"withheld --gateways "+keeper).Reason)

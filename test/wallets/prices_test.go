@@ -95,7 +95,7 @@ func changePrices(t *testing.T, ruleVersion uint32) {
 	}
 	require.Contains(t, dust.tryFor(3, new(uint64(5))).Reason, "reserve")
 	paid := replaced.send(r.ctx, r.honest, new(uint64(50)))
-	require.Equal(t, []any{client.Confirmed, uint64(5)}, []any{paid.Status, paid.Transfer.Fee()})
+	require.Equal(t, []any{true, uint64(5)}, []any{paid.Paid(), paid.Transfer.Fee()})
 	posts := 1
 	if r.hasRefs() { // where it raises the fee before it sends anything
 		posts = 0
@@ -116,7 +116,7 @@ func changePrices(t *testing.T, ruleVersion uint32) {
 		return saying(map[string]any{"/settings": api.Settings{MinFee: 1000}})(w, request, gateway)
 	})
 	fresh := must(r.connect(liar, r.gateways[1]).NewWallet(ledger.DevKey(5), nil).Send(r.ctx, client.Payment{To: shop, Amount: 10}, client.Options{}))
-	require.Equal(t, []any{client.Confirmed, uint64(5)}, []any{fresh.Status, fresh.Transfer.Fee()})
+	require.Equal(t, []any{true, uint64(5)}, []any{fresh.Paid(), fresh.Transfer.Fee()})
 
 	t.Log("They fall, and every transfer that was ever signed could be confirmed.")
 	r.setPrices(1, 0)
