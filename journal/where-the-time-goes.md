@@ -248,3 +248,7 @@ The typical payment is as it was, and the tail is shorter by half a second or mo
    The chain itself had no gap over 0.4 s while the east was frozen, and one of 11.6 s for the partition, which three hand-offs followed where there had been 20. The next run needs three loads for each region.
 
 **Not run:** liars, 200 million accounts, a connection for each wallet, packets of 1,500 bytes, and capped links.
+
+## The fifth run: three loads for each region
+
+**The questions, written before the run.** The load now keeps its plan on one machine, and each region gets three. What do calm, the frozen 30%, the surge, a lost region, a partition and a cut of all power then cost on a6a32654, whose nodes have had no work on speed? And is 50 or 100 ms the better interval on the same machines? One machine is full at 30 signers, so it cannot say. A rehearsal on 22 small machines comes first.
