@@ -39,7 +39,7 @@ func (pm *pacemaker) countedWait(c *Complaint) time.Duration {
 
 // producersPart returns the wait for a complaint, given the longest at this gateway.
 func (pm *pacemaker) producersPart(longest time.Duration) time.Duration {
-	wait := longest - pm.pausedSince(pm.now.Add(-longest)) - pm.excessDistance()
+	wait := longest - pm.lostSince(pm.now.Add(-longest)) - pm.excessDistance()
 	if pm.tip.Window() == 1 {
 		return wait
 	}

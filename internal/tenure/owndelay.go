@@ -23,6 +23,8 @@ type ownDelays struct {
 	saving    time.Duration    // since the last step
 	deafUntil time.Time        // it may not have read what came during a slow one
 	pauses    []pause          // that ended within the longest slack, oldest first
+	starved   []pause          // likewise: see Starved
+	arrears   []pause          // likewise, but the last may end later: see arrears.go
 	roundTrip time.Duration    // see Distance
 }
 
@@ -62,16 +64,21 @@ func (pm *pacemaker) woke(now time.Time) {
 }
 
 // pausedSince is for how long this node has been paused since some time.
-func (pm *pacemaker) pausedSince(since time.Time) (paused time.Duration) {
-	for _, p := range pm.own.pauses {
-		paused += max(p.to.Sub(latest(p.from, since)), 0)
-	}
-	return paused
+func (pm *pacemaker) pausedSince(since time.Time) time.Duration {
+	return pm.spentIn(pm.own.pauses, since)
 }
 
-// awakeSince is the time since a moment, less this node's pauses.
+// spentIn is how much of the time since a moment has passed in some spells.
+func (pm *pacemaker) spentIn(spells []pause, since time.Time) (spent time.Duration) {
+	for _, p := range spells {
+		spent += max(earliest(p.to, pm.now).Sub(latest(p.from, since)), 0)
+	}
+	return spent
+}
+
+// awakeSince is the time since a moment, less this node's pauses and arrears.
 func (pm *pacemaker) awakeSince(since time.Time) time.Duration {
-	return pm.now.Sub(since) - pm.pausedSince(since)
+	return pm.now.Sub(since) - pm.lostSince(since)
 }
 
 // excessDistance is how much farther this node is from a quorum than the slack allows for. Liars can make it no more than the

@@ -12,7 +12,7 @@ import (
 // blocks flow. Whatever it decides, the voting rules sign one chain.
 //
 // It sees no block, vote or record. The rules tell it what has happened and ask for its judgement, mostly through the methods
-// in this file, and never touch its fields. Its timeouts are in watch.go, heads.go, owndelay.go and probe.go; its gateways' complaints
+// in this file, and never touch its fields. Its timeouts are in watch.go, heads.go, owndelay.go, arrears.go and probe.go; its gateways' complaints
 // in backlog.go, overdue.go, heldover.go, credit.go, inherit.go and overwork.go; and who is passed over in passover.go, behind.go and decline.go.
 type pacemaker struct {
 	*view
@@ -164,6 +164,7 @@ func (pm *pacemaker) judge() {
 	if pm.watch.missesHead = pm.missesHead(); pm.watch.missesHead {
 		pm.watch.missedHeadAt = pm.now
 	}
+	pm.forgive()
 	if pm.watch.cause == ledger.CauseNone || !pm.inForce() {
 		if pm.watch.cause = pm.findCause(); pm.watch.cause != ledger.CauseNone && pm.inForce() {
 			pm.noteCause()

@@ -15,7 +15,7 @@ import (
 //
 // Invariant: liars can make that round trip no longer than the slowest honest signer's, unless they could stop the chain anyway.
 
-// A Probe asks whether a node could do its work. A signer replies if it is active, and a producer if it could lead.
+// A Probe asks whether a node could do its work. A signer replies if it is active and keeps up, and a producer if it could lead.
 type Probe struct {
 	Serial uint32
 	Reply  bool
@@ -33,7 +33,7 @@ func (p *Probe) receive(m *Machine, from ledger.Key) {
 	switch {
 	case !p.Reply:
 		asks := m.isSigner(from) || m.tip.Settings.Gateways.Has(from)
-		if asks && (m.votes() && m.isActive() || m.role == Producer && m.couldLead()) {
+		if asks && (m.votes() && m.isActive() && !m.pacemaker.isOverwhelmed() || m.role == Producer && m.couldLead()) {
 			m.sendTo(from, &Probe{Serial: p.Serial, Reply: true})
 		}
 	case m.isSigner(from):
@@ -107,5 +107,9 @@ func (pm *pacemaker) quorumsPart() time.Duration {
 	if len(p.open) > 0 && pm.now.Sub(p.sentAt) < pm.timing.Slack {
 		roundTrip = max(roundTrip, pm.now.Sub(p.open[0].sentAt))
 	}
+	return pm.partAfter(roundTrip)
+}
+
+func (pm *pacemaker) partAfter(roundTrip time.Duration) time.Duration {
 	return crossingsPerPayment * max(min(roundTrip, pm.longestProbe())-pm.timing.Slack/3, 0)
 }

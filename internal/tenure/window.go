@@ -378,6 +378,7 @@ func (m *Machine) checked(e Checked) {
 	case b == nil:
 	case e.Valid:
 		b.head, b.valid, b.waits, b.deadlineMillis = &e.Head, true, e.Waits, e.DeadlineMillis
+		m.pacemaker.finished(m.now.Sub(b.seenAt))
 	default: // link dismisses a foreign one, once the rules have that tip too
 		b.head, b.invalid = &e.Head, !e.Foreign
 	}
