@@ -12,13 +12,15 @@ import (
 // that is a trifle: less than one part in trifleParts of a worthwhile chunk. Until then nothing waits for a chunk, so
 // it sends one only every earlyChunkPeriod, or when it has half of the largest. A block that is little longer than
 // lastChunkPeriod is not split for that, since its last chunk would be hardly smaller. A quick block's chunks travel while
-// its head is pledged, so it is split only from quickChunkBytes on: signatures too are cheaper in large batches.
+// its head is pledged, so it is split only if it nearly fills the largest: signatures too are cheaper in large batches.
 const (
 	earlyChunkPeriod = 200 * time.Millisecond
 	lastChunkPeriod  = 200 * time.Millisecond
 	trifleParts      = 8
-	quickChunkBytes  = 352 << 10 // a little under the least that relay.Code.MaxChunkBytes gives
 )
+
+// quickChunkBytes grows with the signers, as the frames of a stripe do.
+func quickChunkBytes(code *relay.Code) int { return code.MaxChunkBytes() / 12 * 11 }
 
 func (f *filling) stream() relay.Stream { return relay.Stream{Turn: f.mandate.Turn, Height: f.height} }
 
@@ -27,7 +29,7 @@ func (f *filling) isWorthSending(code *relay.Code, quick bool, now time.Time) bo
 	worthwhile := code.WorthwhileBytes()
 	switch ending := f.dueAt.Add(-lastChunkPeriod); {
 	case quick:
-		worthwhile = max(worthwhile, quickChunkBytes)
+		worthwhile = quickChunkBytes(code)
 	case now.Before(ending) && now.Sub(f.sentAt) < earlyChunkPeriod:
 		worthwhile = code.MaxChunkBytes() / 2
 	case !now.Before(ending) && f.sentAt.Before(ending) && (f.chunks > 0 || ending.Sub(f.sentAt) >= lastChunkPeriod/2):

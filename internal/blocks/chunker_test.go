@@ -1,6 +1,7 @@
 package blocks
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,8 +69,18 @@ func TestEarlyInABlockChunksAreFewAndLarge(t *testing.T) {
 
 func TestAQuickBlocksChunksAreFewAndLarge(t *testing.T) {
 	code, now := relay.CodeOf(ledgertest.NewSigners(0, 1, 1, 1, 1).Set), time.Now()
-	f := &filling{dueAt: now.Add(50 * time.Millisecond), sentAt: now, bytes: quickChunkBytes - 1}
+	f := &filling{dueAt: now.Add(50 * time.Millisecond), sentAt: now, bytes: 352<<10 - 1}
 	require.False(t, f.isWorthSending(code, true, now))
 	f.bytes++
+	require.True(t, f.isWorthSending(code, true, now))
+}
+
+// A second stripe would cost each of them 400 more frames, just when they are busiest.
+func TestAmong200SignersAQuickBlockOfASurgeIsOneChunk(t *testing.T) {
+	const transfers, bytesEach = 6000, 190 // 100 ms at 60,000 a second
+	code, now := relay.CodeOf(ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, 200)...).Set), time.Now()
+	f := &filling{dueAt: now.Add(time.Millisecond), sentAt: now, bytes: transfers * bytesEach}
+	require.False(t, f.isWorthSending(code, true, now))
+	f.bytes = code.MaxChunkBytes()
 	require.True(t, f.isWorthSending(code, true, now))
 }
