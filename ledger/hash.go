@@ -14,6 +14,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/tallyport/quillway/ledger/codec"
+	"github.com/tallyport/quillway/ledger/wide"
 )
 
 // Hash is a SHA-256 digest. Its text form is hex.
@@ -50,6 +51,9 @@ func tagged(kind string, context []byte, v codec.Value) []byte {
 
 func hashOf(kind string, v codec.Value) Hash { return sha256.Sum256(tagged(kind, nil, v)) }
 
+// What RFC 6962 puts before a leaf, and before the children of an inner node.
+const leafPrefix, nodePrefix = 0, 1
+
 // LeafHash is the RFC 6962 hash of one leaf.
 func LeafHash(data []byte) Hash {
 	return sha256.Sum256(append(make([]byte, 1, 256), data...))
@@ -63,8 +67,25 @@ func MerkleRoot(leaves []Hash) Hash {
 	case 1:
 		return leaves[0]
 	}
+	if wide.SumsSideBySide(len(leaves) / 2) {
+		return MerkleRoot(merkleParents(leaves))
+	}
 	split := leftSize(len(leaves))
 	return Hash(tlog.NodeHash(tlog.Hash(MerkleRoot(leaves[:split])), tlog.Hash(MerkleRoot(leaves[split:]))))
+}
+
+// merkleParents returns the level above some nodes, which has the same root. A last node with no sibling moves up as it is.
+func merkleParents(nodes []Hash) []Hash {
+	parents := make([]Hash, (len(nodes)+1)/2)
+	parents[len(parents)-1] = nodes[len(nodes)-1]
+	var hasher wide.Hasher
+	var pair [2 * len(Hash{})]byte
+	for i := range len(nodes) / 2 {
+		copy(pair[copy(pair[:], nodes[2*i][:]):], nodes[2*i+1][:])
+		hasher.Add((*[32]byte)(&parents[i]), nodePrefix, pair[:])
+	}
+	hasher.Flush()
+	return parents
 }
 
 // MerklePath returns the siblings of a leaf, from the bottom up.

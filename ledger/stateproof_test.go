@@ -32,3 +32,17 @@ func TestTransferRootIsThePlainMerkleRootAtAnySize(t *testing.T) {
 		require.Equal(t, ledger.MerkleRoot(ledger.TransferLeaves(transfers[:n])), ledger.TransferRoot(transfers[:n]), n)
 	}
 }
+
+// The roots of many leaves are hashed side by side, and paths are made and checked one node at a time.
+func TestTheRootOfManyLeavesIsThatOfTheirPaths(t *testing.T) {
+	transfers := payments(300, 1)
+	for count := 1; count <= len(transfers); count++ {
+		var leaves []ledger.Hash
+		for _, transfer := range transfers[:count] {
+			leaves = append(leaves, ledger.LeafHash(transfer))
+		}
+		require.Equal(t, leaves, ledger.TransferLeaves(transfers[:count]))
+		root, _ := ledger.MerklePaths(leaves)
+		require.Equal(t, root, ledger.MerkleRoot(leaves), count)
+	}
+}

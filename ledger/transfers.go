@@ -4,14 +4,17 @@ import (
 	"sync"
 
 	"github.com/tallyport/quillway/ledger/codec"
+	"github.com/tallyport/quillway/ledger/wide"
 )
 
 // TransferLeaves returns the Merkle leaves of transfers, signatures included.
 func TransferLeaves(transfers []Transfer) []Hash {
 	leaves := make([]Hash, len(transfers))
+	var hasher wide.Hasher
 	for i, t := range transfers {
-		leaves[i] = LeafHash(t)
+		hasher.Add((*[32]byte)(&leaves[i]), leafPrefix, t)
 	}
+	hasher.Flush()
 	return leaves
 }
 

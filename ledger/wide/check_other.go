@@ -16,3 +16,11 @@ func All([]Signature) bool { return false }
 func Each(signatures []Signature) []bool { return make([]bool, len(signatures)) }
 
 func digest(signatures []Signature, texts [][]byte) { digestEach(signatures, texts) }
+
+func hasSumLanes() bool { return false }
+
+func sumWholeBlocks(*[sumLanes][32]byte, []byte) { panic("this processor has no lanes for SHA-256") }
+
+func sumPadded(*[sumLanes][32]byte, *[sumLanes][laneBytes]byte, *[sumLanes]uint32) {
+	panic("this processor has no lanes for SHA-256")
+}

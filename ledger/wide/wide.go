@@ -3,10 +3,13 @@
 //
 // It may only say yes. Package ledger takes every no to the library, which is also the only check on
 // other processors. It handles public data alone, and does not run in constant time.
+//
+// It also has SHA-256 of sixteen messages at a time, for the processors with IFMA: see Hasher and SumEach.
 package wide
 
 //go:generate go run -modfile generate.mod generate.go -out curve_amd64.s
 //go:generate go run -modfile generate.mod generate_avx2.go generate_doubles.go -out field_amd64.s
+//go:generate go run -modfile generate.mod generate_sums.go -out sums_amd64.s
 
 import "crypto/sha512"
 

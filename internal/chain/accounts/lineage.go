@@ -41,10 +41,10 @@ func (l lineage) inherit(into []source, from source, sources []source) {
 }
 
 // link fills in the sources of the draft's patch, from the root down. Its numbers, read backwards, are in breadth-first order.
-func (l lineage) link() {
+// It overwrites was, which has a place for each.
+func (l lineage) link(was []source) {
 	p := l[0]
 	leaves, child := len(p.slots), len(p.numbers)-2
-	was := make([]source, len(p.numbers))
 	was[len(was)-1] = l.root()
 	for i := len(was) - 1; i >= leaves; i-- {
 		pair := p.childrenOf(i)

@@ -4,8 +4,11 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/tallyport/quillway/internal/chain/accounts/prefetch"
 	"github.com/tallyport/quillway/ledger"
 )
+
+const cacheLineBytes = 64
 
 // emptyPage stands in for a page that a draft would add. Nothing writes to it.
 var emptyPage page
@@ -58,31 +61,31 @@ func (l *layer) dealPatches() {
 	}
 }
 
-// hash works out every node that the patch changes, on top of a committed page and of some layers, oldest first.
-func (p *patch) hash(salts *salts, old *page, uncommitted []*layer) {
-	l := append(make(lineage, 0, 1+len(uncommitted)), p)
-	for _, below := range slices.Backward(uncommitted) {
-		l = append(l, below.patchOf(p.page))
+func (p *patch) root() ledger.Hash { return p.hashes[len(p.hashes)-1] }
+
+// prefetchLinks is for an ancestor's patch, which may be nil. A link is followed from the root down, one miss after another.
+func (p *patch) prefetchLinks() {
+	const perLine, most = cacheLineBytes / 4, 8 * cacheLineBytes / 4
+	if p == nil {
+		return
 	}
-	slices.Sort(p.edits)
-	ends := p.number()
-	l.link()
-	p.hashLeaves(salts.hasher(len(p.slots)), old, l)
-	pairs := make([]ledger.Hash, 2*len(p.slots))
-	for level := range pageDepth {
-		p.hashLevel(old, l, ends[level], ends[level+1], pairs)
+	for i := len(p.children) - 1; i >= max(len(p.children)-most, 0); i -= perLine {
+		prefetch.At(&p.children[i])
 	}
 }
 
-func (p *patch) root() ledger.Hash { return p.hashes[len(p.hashes)-1] }
-
-// number lists the nodes that change, makes room for them, and returns where each level of them ends.
-func (p *patch) number() (ends [pageDepth + 1]int) {
-	most := 0
+// mostNodes bounds how many nodes change.
+func (p *patch) mostNodes() (most int) {
 	for width := pageLeaves; width > 0; width /= 2 {
 		most += min(width, len(p.edits))
 	}
-	numbers, last := make([]uint16, 0, most), uint16(0)
+	return most
+}
+
+// number lists the nodes that change, in room for mostNodes, and returns where each level of them ends.
+func (p *patch) number(room []uint16) (ends [pageDepth + 1]int) {
+	slices.Sort(p.edits)
+	numbers, last := room[:0], uint16(0)
 	for _, e := range p.edits {
 		if leaf := uint16(pageLeaves + e.leaf()); leaf != last {
 			numbers, last = append(numbers, leaf), leaf
@@ -98,8 +101,7 @@ func (p *patch) number() (ends [pageDepth + 1]int) {
 		}
 		start, ends[level+1] = ends[level], len(numbers)
 	}
-	p.numbers, p.hashes = numbers, make([]ledger.Hash, len(numbers))
-	p.slots, p.children = make([][ledger.AccountsPerLeaf]source, ends[0]), make([][2]source, len(numbers)-ends[0])
+	p.numbers = slices.Clip(numbers)
 	return ends
 }
 
@@ -122,22 +124,25 @@ func (p *patch) hashLeaves(leaves *leafHasher, old *page, l lineage) {
 			}
 		}
 		leaves.add(&p.hashes[i], p.page, number, &leaf)
+		prefetch.At(&old.nodes[p.numbers[i]^1])
 	}
-	leaves.flush()
 }
 
-// hashLevel works out the nodes from start to end, whose children are known.
-func (p *patch) hashLevel(old *page, l lineage, start, end int, pairs []ledger.Hash) {
+// hashLevel has the nodes from start to end worked out, whose children are known.
+func (p *patch) hashLevel(nodes *nodeHasher, old *page, l lineage, start, end int) {
 	for i := start; i < end; i++ {
+		var children [2]*ledger.Hash
 		for side, s := range p.childrenOf(i) {
-			if into := &pairs[2*(i-start)+side]; s.age > 0 {
-				*into = l.at(s).hashes[s.index]
+			if s.age > 0 {
+				children[side] = &l.at(s).hashes[s.index]
+				prefetch.At(children[side])
 			} else {
-				*into = old.nodes[2*int(p.numbers[i])+side]
+				children[side] = &old.nodes[2*int(p.numbers[i])+side]
 			}
 		}
+		nodes.add(&p.hashes[i], children)
+		prefetch.At(&old.nodes[p.numbers[i]^1]) // for the next level
 	}
-	hashPairs(p.hashes[start:end], pairs)
 }
 
 // apply writes the patch. It leaves alone the keys of accounts below position
@@ -155,24 +160,18 @@ func (p *patch) apply(to *page, firstNew uint32) {
 	}
 }
 
-// warmEdits reads what hashing some edits will need, for no result, so that the cache misses overlap.
+// warmEdits reads what hashing the leaves of some edits will need, for no result, so that the cache misses overlap.
 func warmEdits(edits []edit, old *page, changes []change) {
-	const cacheLineBytes = 64
 	var sum byte
 	for _, e := range edits {
 		c := &changes[e.change()]
 		sum += c.key[0] + byte(c.Nonce)
 	}
-	before := uint32(0)
 	for _, e := range edits {
 		leaf := old.leaf(e.leaf())
 		for at := 0; at < len(leaf); at += cacheLineBytes {
 			sum += leaf[at]
 		}
-		for node, read := pageLeaves+e.leaf(), before; node != read; node, read = node/2, read/2 {
-			sum += old.nodes[node][0]
-		}
-		before = pageLeaves + e.leaf()
 	}
 	runtime.KeepAlive(sum)
 }

@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/wide"
 )
 
 // On a private network each record is hashed with a salt: its position, encrypted under the network's Secret. That is a part of
@@ -73,9 +74,10 @@ type saltedRecord struct {
 	salt   [ledger.SaltBytes]byte
 }
 
-// A leafHasher gathers salted leaves, and hashes each level of them in one call. It is for one goroutine.
+// A leafHasher gathers leaves, and hashes each level of them in one call. It is for one goroutine.
 type leafHasher struct {
 	*salts
+	whole   []byte // on an open network
 	records []saltedRecord
 	into    []*ledger.Hash
 	nodes   []ledger.Hash
@@ -84,24 +86,30 @@ type leafHasher struct {
 // batchLeaves fills the widest vectors at every level, and stays in the first cache.
 const batchLeaves = 32
 
-// hasher returns one for about so many leaves, or nil on an open network.
+// hasher returns one for about so many leaves.
 func (s *salts) hasher(leaves int) *leafHasher {
-	if s == nil {
-		return nil
-	}
 	leaves = min(leaves, batchLeaves)
-	records := leaves * ledger.AccountsPerLeaf
-	return &leafHasher{s, make([]saltedRecord, 0, records), make([]*ledger.Hash, 0, leaves), make([]ledger.Hash, 2*records)}
+	h := &leafHasher{salts: s, into: make([]*ledger.Hash, 0, leaves)}
+	if records := leaves * ledger.AccountsPerLeaf; s != nil {
+		h.records, h.nodes = make([]saltedRecord, 0, records), make([]ledger.Hash, 2*records)
+	} else if wide.SumsSideBySide(leaves) {
+		h.whole, h.nodes = make([]byte, 0, leaves*ledger.LeafBytes), make([]ledger.Hash, leaves)
+	}
+	return h
 }
 
 // add has the hash of a page's leaf written to into, by the time that flush returns.
 func (h *leafHasher) add(into *ledger.Hash, page int, number uint32, leaf *[ledger.LeafBytes]byte) {
-	if h == nil {
+	if h.nodes == nil {
 		*into = sha256.Sum256(leaf[:])
 		return
 	}
 	if len(h.into) == cap(h.into) {
 		h.flush()
+	}
+	if h.into = append(h.into, into); h.salts == nil {
+		h.whole = append(h.whole, leaf[:]...)
+		return
 	}
 	first := uint64(page)*pageAccounts + uint64(number)*ledger.AccountsPerLeaf
 	for slot := range uint32(ledger.AccountsPerLeaf) {
@@ -110,24 +118,29 @@ func (h *leafHasher) add(into *ledger.Hash, page int, number uint32, leaf *[ledg
 		binary.BigEndian.PutUint64(salt, first+uint64(slot))
 		h.cipher.Encrypt(salt, salt)
 	}
-	h.into = append(h.into, into)
 }
 
-// flush leaves the levels of the leaves' trees in h.nodes, one after another, from the records' hashes up.
+// flush leaves the levels of salted leaves' trees in h.nodes, one after another, from the records' hashes up.
 func (h *leafHasher) flush() {
-	if h == nil || len(h.into) == 0 {
+	if len(h.into) == 0 {
 		return
 	}
-	level, room := unsafe.Slice((*ledger.Hash)(unsafe.Pointer(&h.records[0])), 2*len(h.records)), h.nodes
-	for range 1 + ledger.HiddenDepth {
-		parents := room[:len(level)/2]
-		hashPairs(parents, level)
-		level, room = parents, room[len(parents):]
+	level := h.nodes[:len(h.into)]
+	if h.salts == nil {
+		wide.SumEach(asArrays(level), h.whole)
+	} else {
+		level = unsafe.Slice((*ledger.Hash)(unsafe.Pointer(&h.records[0])), 2*len(h.records))
+		room := h.nodes
+		for range 1 + ledger.HiddenDepth {
+			parents := room[:len(level)/2]
+			hashPairs(parents, level)
+			level, room = parents, room[len(parents):]
+		}
 	}
 	for i, into := range h.into {
 		*into = level[i]
 	}
-	h.records, h.into = h.records[:0], h.into[:0]
+	h.whole, h.records, h.into = h.whole[:0], h.records[:0], h.into[:0]
 }
 
 // hide takes the neighbours out of a proof, on a private network.
