@@ -26,7 +26,7 @@ type HandOff struct {
 	Gateways       []string `json:"gateways" nullable:"false" doc:"The keys of the gateways that complained."`
 	Unconfirmed    bool     `json:"unconfirmed,omitempty" doc:"Too few signers have named the producer. If this gateway was away, another may have failed."`
 	MissingSigners []string `json:"missing_signers,omitempty" nullable:"false" doc:"If this gateway had just lacked a quorum, the names of the signers that it did not hear. The producer may then be blameless."`
-	Again          bool     `json:"again,omitempty" doc:"The producer had gone silent in the last 30 s already, so this counts as the same failure."`
+	Again          bool     `json:"again,omitempty" doc:"The producer had gone silent or been passed over in the last 30 s already, so this counts as the same failure."`
 }
 
 // FailingMember adds up one producer's or gateway's part in the hand-offs.

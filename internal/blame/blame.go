@@ -28,7 +28,7 @@ const (
 	// openFailures is how many of the newest still take reports.
 	openFailures = 8
 	// absence is how long a producer's silent turns count as one failure. While it is down it goes on winning the elections
-	// that it has bid for.
+	// that it has bid for, and being passed over.
 	absence = 30 * time.Second
 )
 
@@ -56,7 +56,7 @@ type Failure struct {
 	Unconfirmed bool `json:"-"`
 	// Missing names the signers without whom this node had just lacked a quorum. The producer may then be blameless.
 	Missing []string `json:"missing,omitempty"`
-	// Again says that the producer was silent, as it had been for a turn just before.
+	// Again says that the producer was silent or passed over, as it had been for a turn just before.
 	Again bool `json:"again,omitempty"`
 }
 
@@ -160,7 +160,7 @@ func (r *Record) Failures(now time.Time) (failures []Failure) {
 			continue
 		}
 		f := t.Failure
-		if f.Cause == ledger.CauseSilent && len(f.Missing) == 0 {
+		if (f.Cause == ledger.CauseSilent || f.Cause == ledger.CausePassedOver) && len(f.Missing) == 0 {
 			if f.Again = f.At.Sub(silentSince[f.Producer]) < absence; !f.Again {
 				silentSince[f.Producer] = f.At
 			}

@@ -165,3 +165,17 @@ func TestAGatewayRemembersItsOutagesAndPausesForAnHour(t *testing.T) {
 	require.Equal(t, all, r.Interruptions(at(75)))
 	require.Equal(t, all[2:], r.Interruptions(at(75).Add(2*blame.ShownFor)))
 }
+
+func TestAProducerThatIsPassedOverWhileItIsDownHasFailedOnce(t *testing.T) {
+	for _, causes := range [][]ledger.Cause{{ledger.CauseSilent, ledger.CausePassedOver}, {ledger.CausePassedOver, ledger.CauseSilent}} {
+		var r blame.Record
+		for i := range 4 { // two for each time that it is killed
+			at := start.Add(time.Duration(i/2)*time.Minute + time.Duration(i)*time.Second)
+			r.Saw(at, tip, blame.Report{Next: rung(uint32(1 + i)), Producer: producer, Cause: causes[i%2]})
+		}
+		for i, f := range r.Failures(start) {
+			require.Equal(t, i%2 == 1, f.Again)
+		}
+		require.False(t, blame.Summarize(r.Failures(start)).Producers[0].Suspect)
+	}
+}

@@ -847,7 +847,7 @@ export interface components {
             [key: string]: unknown;
         };
         HandOff: {
-            /** @description The producer had gone silent in the last 30 s already, so this counts as the same failure. */
+            /** @description The producer had gone silent or been passed over in the last 30 s already, so this counts as the same failure. */
             again?: boolean;
             /** @description How it failed, or unseen. */
             cause: string;

@@ -8,11 +8,11 @@ import {
 } from './parts.js';
 import {passForm} from './pass.js';
 import {signerSet, weightBar} from './signers.js';
+import {heldStill} from './still.js';
 import {handOff} from './story.js';
 import {progress, transferTable} from './transfers.js';
 
 const PAGE = 25;
-const SLOW_MS = 2000; // between blocks, in which a finger can find its row
 
 function blockTable(blocks, ...more) {
   return table(blocks, block => block.height,
@@ -24,19 +24,9 @@ function blockTable(blocks, ...more) {
     ['Age', block => ago(block.time_ms), 'right.muted']);
 }
 
-// newestBlocks keeps its rows still while a reader may be aiming at one: under the pointer, or with the focus. A finger gives
-// no warning, so on a touch screen they move only when asked, unless blocks are slow. kept is its memory, for one visit.
 export function newestBlocks(kept, blocks, ...more) {
-  const isTouched = matchMedia('(pointer: coarse)').matches; // where a tap leaves :hover behind
-  const byTouch = isTouched && chain.status.block_interval_ms < SLOW_MS;
-  const isAimedAt = !isTouched && document.querySelector('.newest .table:hover');
-  const isHeld = kept.blocks?.length >= blocks.length && (byTouch || isAimedAt || document.querySelector('.newest .table :focus-visible'));
-  if (!isHeld) kept.blocks = blocks;
-  const newer = blocks[0]?.height - kept.blocks[0]?.height;
-  const onclick = () => { kept.blocks = undefined; };
-  return html('div.newest', blockTable(kept.blocks, ...more),
-    html('p.held.muted', byTouch ? html('button', {onclick}, `Show the newest${newer > 0 ? `, ${counted(newer, 'block')} on` : ''}`)
-      : newer > 0 && `Held still while you point at it. The newest is ${counted(newer, 'block')} on.`));
+  const ahead = ([shown]) => blocks[0]?.height > shown?.height && counted(blocks[0].height - shown.height, 'block');
+  return heldStill(kept, blocks, rows => blockTable(rows, ...more), ahead);
 }
 
 export async function blocksPage(_, query, once) {
@@ -45,7 +35,7 @@ export async function blocksPage(_, query, once) {
   const rows = newestBlocks(kept, blocks,
     ['Hash', block => html('code', short(block.hash)), 'wide'],
     ['Signers', block => block.certificate.signers.length, 'right.wide']);
-  const oldest = kept.blocks.at(-1).height;
+  const oldest = kept.rows.at(-1).height;
   return [
     heading('Blocks', `One every ${duration(chain.status.block_interval_ms)}. No height is ever signed twice.`,
       pager(['Newest', query.has('before') && 'blocks'], ['Older', oldest > 0 && `blocks?before=${oldest}`])),

@@ -2,7 +2,7 @@
 
 import {html} from './dom.js';
 import {chain} from './network.js';
-import {duration, icon, link, number, sentence, untrusted} from './parts.js';
+import {QUORUM, duration, icon, link, number, sentence, sum, untrusted} from './parts.js';
 
 const LATE_MS = 3000; // beyond the block interval; about what a hand-off takes
 const SILENT_MS = 3000; // that the gateway may take to answer
@@ -36,6 +36,8 @@ export function troubles() {
 
 function absentees({missing_signers: missing, signer_epoch: epoch}) {
   const absent = chain.signers?.epoch === epoch ? chain.signers.signers.filter(signer => missing?.includes(signer.index)) : [];
+  const missingWeight = absent.length > 0 ? sum(absent, signer => signer.weight) / chain.signers.total_weight : 0;
+  if (absent.length === (missing?.length ?? 0) && 1 - missingWeight >= QUORUM) return ['This gateway hears enough signers, so the producers may be down. ', link('turns', 'See their turns.')];
   const names = absent.sort((a, b) => b.weight - a.weight).slice(0, NAMED).map(signer => signer.name || signer.key.slice(0, 8));
   const more = absent.length > NAMED ? ` and ${absent.length - NAMED} more` : '';
   return [names.length > 0 && ['Missing: ', untrusted(names.join(', ')), `${more}. `], link('signers', 'See the signers.')];

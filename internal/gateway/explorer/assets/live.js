@@ -7,7 +7,7 @@ import {isStopped} from './health.js';
 import {chain, factsOf, recentBlocks} from './network.js';
 import {FINAL_DEPTH, ago, blockLink, card, counted, duration, empty, icon, link, number, producerLink, stat, sum} from './parts.js';
 import {picture} from './picture.js';
-import {describeInterruption, forks, handOff, inRing} from './story.js';
+import {describeInterruption, forks, handOff, inRing, withStalls} from './story.js';
 
 const ENTRIES = 6;
 
@@ -48,7 +48,7 @@ function legend() {
 
 // activity gives reorgs and hand-offs the room first, since elections soon push them out.
 function activity() {
-  const entries = [...chain.tenures.map(tenureEntry), ...forks().filter(hasAllItsTenures).map(reorgEntry), ...chain.interruptions.map(interruptionEntry)]
+  const entries = [...chain.tenures.map(tenureEntry), ...forks().filter(hasAllItsTenures).map(reorgEntry), ...withStalls(chain.interruptions).map(interruptionEntry)]
     .sort((a, b) => b.height - a.height);
   const notable = entries.filter(entry => entry.kind !== 'election').slice(0, ENTRIES - 1);
   const routine = entries.filter(entry => entry.kind === 'election').slice(0, ENTRIES - notable.length);
@@ -61,7 +61,7 @@ function activity() {
 function interruptionEntry(gap) {
   const before = chain.tenures.findLast(tenure => factsOf(tenure).timeMs <= gap.began_ms);
   const entry = {key: `gap ${gap.began_ms}`, symbol: 'warning', timeMs: gap.began_ms, height: (before?.first_height ?? 0) + 0.5, text: describeInterruption(gap)};
-  return gap.missing_signers ? {...entry, kind: 'stopped', title: 'Outage.'} : {...entry, kind: 'pending', title: 'Pause.'};
+  return gap.missing_signers || gap.isStall ? {...entry, kind: 'stopped', title: 'Outage.'} : {...entry, kind: 'pending', title: 'Pause.'};
 }
 
 // Only the newest tenures are read.
@@ -78,7 +78,7 @@ function tenureEntry(tenure) {
     return {...entry, kind: 'handoff', symbol: 'handoff', title: 'Hand-off.', text};
   }
   const base = tenure.base_height === undefined ? 'a base block' : ['base block ', link(`base/${tenure.turn.base}`, number(tenure.base_height))];
-  const how = tenure.cause === 'switched' ? ' has the mandate of a new signer set'
+  const how = tenure.cause === 'switched' ? [' went on after a change of ', link('signers', 'the signers'), ' or ', link('settings', 'the settings'), ',']
     : inRing(tenure) ? ' stood in' : [tenure.turn.attempt ? ' stood in for the winner of ' : ' won ', base, tenure.orphaned && ', which is now orphaned,'];
   return {...entry, kind: 'election', symbol: 'star', title: 'Tenure.', text: [producer, how, ' and began at block ', blockLink(tenure.first_height), '.']};
 }

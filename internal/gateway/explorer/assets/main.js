@@ -65,7 +65,7 @@ async function drawPage() {
   } catch (problem) {
     if (!(problem instanceof Problem)) throw problem;
     if (stay.drawn && problem.code === 'unreachable') return; // the notice above says that it is old
-    content = html('section.card', problem.wantsPass ? passForm(problem) : empty(problem.retry ? 'Not available right now' : 'Not found', sentence(problem.message)));
+    content = html('section.card', problem.wantsPass ? passForm(problem) : empty(problem.retry ? 'Not available right now' : stay.name === 'transfer' && problem.code === 'not_found' ? 'Not known here' : 'Not found', sentence(problem.message)));
   } finally {
     stay.drawing = false;
   }
@@ -96,7 +96,7 @@ async function searchPage(_, query) {
 async function find(name) {
   const text = name.replace(/^(#|0x)/, '').replace(/[\s,\p{Cf}]/gu, ''); // numbers are grouped, and long ids are broken across lines
   if (text === '') return undefined;
-  if (/^\d{1,15}$/.test(text)) return `block/${text}`;
+  if (/^\d{1,15}$/.test(text)) return await findShortened(text, '') ?? `block/${text}`; // one id in 43 begins with eight digits
   if (/…|\.\.\./.test(text)) return findShortened(...text.split(/…|\.\.\./));
   if (text.startsWith('qw1')) return `account/${encodeURIComponent(text)}`;
   const {signers} = await get('v1/signers');

@@ -57,15 +57,18 @@ export const harmless = text => text.replace(/[\p{Cc}\p{Bidi_Control}]/gu, '\uff
 
 export function memo(hex) {
   if (!hex) return html('span.muted', '–');
-  const [, refunded] = hex.match(REFUND_MEMO) ?? [];
-  if (refunded) return html('span.memo', 'refund of ', link(`transfer/${refunded}`, html('code', short(refunded))));
+  const [text, refunded] = [textOf(hex), hex.match(REFUND_MEMO)?.[1]];
+  if (text !== undefined) return html('span.memo', untrusted(text));
+  return refunded ? html('span.memo', 'refund of ', link(`transfer/${refunded}`, html('code', short(refunded)))) : html('code.memo', `0x${hex}`);
+}
+
+function textOf(hex) {
   try {
     const text = new TextDecoder('utf-8', {fatal: true}).decode(fromHex(hex));
-    if (!/\p{Cc}/u.test(text)) return html('span.memo', untrusted(text));
+    return /\p{Cc}/u.test(text) ? undefined : text;
   } catch {
-    // It is not text.
+    return undefined;
   }
-  return html('code.memo', `0x${hex}`);
 }
 
 const ICONS = {

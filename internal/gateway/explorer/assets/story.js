@@ -20,8 +20,19 @@ export const FAILURES = {
 // excuse says why a turn failed, if the signers were the cause.
 export const excuse = handOff => handOff?.missing_signers && `had no quorum, as this gateway saw it (missing: ${harmless(handOff.missing_signers.join(', '))})`;
 
+const HAND_OFF_MS = 6000; // beyond the block interval; twice what one takes
+
+// withStalls adds to a gateway's interruptions the long gaps between tenures that no lack of signers explains, newest first.
+export function withStalls(interruptions) {
+  const isExplained = stall => interruptions.some(gap => gap.missing_signers && gap.began_ms < stall.ended_ms && (gap.ended_ms ?? Infinity) > stall.began_ms);
+  const stalls = chain.tenures.map(factsOf).filter(({gapMs}) => gapMs > chain.status.block_interval_ms + HAND_OFF_MS)
+    .map(({timeMs, gapMs}) => ({began_ms: timeMs - gapMs, ended_ms: timeMs, isStall: true}));
+  return [...interruptions, ...stalls.filter(stall => !isExplained(stall))].sort((a, b) => b.began_ms - a.began_ms);
+}
+
 // describeInterruption says what a gateway went through. It misses a signer only after some seconds, so an outage was longer than it knows.
-export function describeInterruption({began_ms: began, ended_ms: ended, missing_signers: missing}) {
+export function describeInterruption({began_ms: began, ended_ms: ended, missing_signers: missing, isStall}) {
+  if (isStall) return `By the blocks' dates, none was made for ${duration(ended - began)}.`;
   if (!missing) return `This gateway did not run for ${duration(ended - began)}, so it saw that time's hand-offs late, or not at all.`;
   return `This gateway ${ended ? `heard no quorum for over ${duration(ended - began)}` : 'hears no quorum'}. Missing: ${harmless(missing.join(', '))}.`;
 }

@@ -2,13 +2,15 @@
 
 import {addressOf} from './address.js';
 import {html} from './dom.js';
-import {chain, get, getFile, heldPass} from './network.js';
+import {chain, get, getFile, heldPass, statusOf} from './network.js';
 import {
   FINAL_DEPTH, accountLink, badge, blockLink, card, copyable, counted, currencyOf, date, duration, empty, facts, fromHex, heading, icon, link, memo, money,
   number, pager, producerName, raw, sentence, stamp, stat, table, toHex, toast, untrusted,
 } from './parts.js';
+import {heldStill} from './still.js';
 
 const PAGE = 25;
+const CANCELLED = toHex(new TextEncoder().encode('cancelled')); // with which the memo of such a close begins
 const REJECTIONS = {
   expired: 'It expired.',
   nonce_used: 'Another transfer used its nonce.',
@@ -80,24 +82,55 @@ function receiptButton({id}) {
 
 const party = address => copyable(address, link(`account/${address}`, html('code', address)));
 
-export async function transferPage(id) {
+// totalOf adds up the rows of a bulk transfer, which follow its optional fields and the rest of its head.
+function totalOf({transfer, rows, deadline_ms: deadline, generation}) {
+  const bytes = new DataView(fromHex(transfer).buffer);
+  let [at, total] = [122 + (deadline ? 8 : 0) + (generation ? 4 : 0) + 62, 0n];
+  for (let row = 0; row < rows; row++) {
+    const memoLength = bytes.getUint8(at + 40);
+    total += bytes.getBigUint64(at + 32);
+    at += 41 + (memoLength & 0x7f) + (memoLength & 0x80 ? 16 : 0);
+  }
+  return total;
+}
+
+const bulkFacts = transfer => [
+  ['Rows', number(transfer.rows), transfer.skipped > 0 && `, of which ${number(transfer.skipped)} went unpaid`],
+  ['Total of its rows', html('b', money(totalOf(transfer), transfer.currency))],
+];
+
+const keyFacts = ({new_generation: generation, new_spender: spender, new_master: master}) => [
+  ['Change', `Number ${number(generation)} of its keys`],
+  ['Spender', describePolicy(spender, addressOf)],
+  ['Master', master ? describePolicy(master, addressOf) : 'Stays as it was'],
+];
+
+async function whyRejected({reason, winner}, once) {
+  const rival = winner && await once('winner', () => get(`v1/transfers/${winner}`)).catch(() => undefined);
+  if (!rival) return REJECTIONS[reason];
+  if (!rival.close) return 'Another transfer paid its ref.';
+  return rival.memo.startsWith(CANCELLED) ? 'It was cancelled.' : ['Its ref was closed: ', memo(rival.memo), '.'];
+}
+
+export async function transferPage(id, _, once) {
   const transfer = await get(`v1/transfers/${encodeURIComponent(id)}`);
   const receipt = transfer.height && receiptButton(transfer);
   return [
     heading(['Transfer ', badge(transfer.status)], copyable(transfer.id), receipt),
     transfer.status === 'rejected'
-      ? html('div.notice.orphaned', icon('warning'), html('p', html('b', 'It can never be confirmed. '), REJECTIONS[transfer.reason],
+      ? html('div.notice.orphaned', icon('warning'), html('p', html('b', 'It can never be confirmed. '), await whyRejected(transfer, once),
         transfer.winner && [' ', link(`transfer/${transfer.winner}`, 'See that transfer.')]))
       : progress(transfer),
     card('Details', undefined, facts(
       ['Kind', transfer.kind in KINDS ? [kindBadge(transfer), ` ${kindOf(transfer)[2]}`] : transfer.close ? 'A close. It pays nothing, and proves that its ref will never be paid.' : 'Payment'],
-      ['Amount', html('b', money(transfer.amount, transfer.currency))],
+      ...transfer.kind === 'bulk' ? bulkFacts(transfer) : [['Amount', html('b', money(transfer.amount, transfer.currency))]],
       transfer.time_ms && ['Time', date(transfer.time_ms)],
       ['From', party(transfer.from_address)],
       ['To', party(transfer.to_address)],
+      ...transfer.kind === 'rekey' ? keyFacts(transfer) : [],
       transfer.hold_seconds && ['Held for', `${number(transfer.hold_seconds)} s`],
       ['Memo', memo(transfer.memo)],
-      ['Fee', money(transfer.fee, transfer.currency)],
+      ['Fee', money(transfer.fee, transfer.currency), transfer.kind === 'bulk' && ' for each row'],
       transfer.ref && ['Ref', copyable(transfer.ref)],
       ['Nonce', number(transfer.nonce), transfer.since && [', which was its sender’s after block ', blockLink(transfer.since)]],
       transfer.deadline_ms && ['Deadline', date(transfer.deadline_ms)],
@@ -118,6 +151,9 @@ export async function accountPage(given, query, once) {
   ]);
   const currency = currencyOf(account.currency);
   const terms = account.deadline && await once('terms', () => termsOf(address)).catch(() => undefined);
+  const kept = await once('rows', () => ({}));
+  const rows = historyTable(address, history, filter, kept);
+  if (kept.rows === history.transfers) kept.cursor = history.next_cursor;
   const at = parameters => `account/${address}?${new URLSearchParams(parameters)}`;
   const onsubmit = event => {
     event.preventDefault();
@@ -130,20 +166,28 @@ export async function accountPage(given, query, once) {
     html('div.stats',
       stat('Balance', money(account.balance, currency), ['after block ', blockLink(account.height)], 'balance'),
       account.deadline && stat('Deadline', `Block ${number(account.deadline)}`, pocketState(account)),
-      stat('Transfers sent', number(account.nonce), 'which is its next nonce')),
+      stat('Nonce', number(account.nonce), 'one for each transfer sent, and for each row of a bulk one')),
+    account.rekeyed && keysCard(address, !filter && !query.get('cursor') ? history.transfers : []),
     account.deadline && card('Terms', undefined, facts(
       ['Deadline', deadlineOf(account)],
       terms && ['Home', party(addressOf(terms.home)), html('p.muted', 'It funds the pocket, and gets back what is left.')],
       terms && ['Payee', party(addressOf(terms.payee))],
-      terms && ['Takers', describeTakers(terms.pocket)])),
+      terms && ['Takers', describePolicy(terms.pocket.slice(2 * 65))])), // after the home, the payee and the pocket's number
     card('History',
       html('div.actions',
         html('form', {onsubmit}, html('input', {name: 'memo', type: 'search', value: filter, placeholder: 'Exact memo', 'aria-label': 'Filter by memo'})),
-        pager(['Newest', query.has('cursor') && at({memo: filter})], ['Older', history.next_cursor && at({memo: filter, cursor: history.next_cursor})])),
-      historyTable(address, history, filter),
+        pager(['Newest', query.has('cursor') && at({memo: filter})], ['Older', kept.cursor && at({memo: filter, cursor: kept.cursor})])),
+      rows,
       html('p.note.muted', 'The rows are transfers only. A balance also holds what the genesis gave the account, any supply that it got as an issuer, ',
         "and any fees that it got as a producer or as the network's account.")),
   ];
+}
+
+// keysCard takes the newest transfers, since no route gives an account's keys.
+function keysCard(address, newest) {
+  const change = newest.find(transfer => transfer.kind === 'rekey' && [transfer.to, transfer.to_address].includes(address));
+  return card('Keys', change && link(`transfer/${change.id}`, 'The last change'),
+    change ? facts(...keyFacts(change)) : html('p.note.muted', 'Its keys have changed, so its address no longer names them. The last row marked "New keys" in its history does.'));
 }
 
 // termsOf returns a transfer that carries a pocket's terms. Every hold and take does.
@@ -151,10 +195,10 @@ async function termsOf(address) {
   return (await get(`v1/accounts/${address}/transfers?limit=${PAGE}`)).transfers.find(transfer => transfer.pocket);
 }
 
-// describeTakers reads the policy that follows the home, the payee and the pocket's number.
-function describeTakers(terms) {
-  const [needed, keys] = [fromHex(terms)[65], terms.slice(2 * 67).match(/.{64}/g)];
-  return [`${needed} of ${counted(keys.length, 'key')}`, keys.map(key => html('p', copyable(key)))];
+// describePolicy reads how many keys are needed, how many there are, and those keys.
+function describePolicy(policy, name = key => key) {
+  const [needed, keys] = [fromHex(policy)[0], policy.slice(2 * 2).match(/.{64}/g)];
+  return [`${needed} of ${counted(keys.length, 'key')}`, keys.map(key => html('p', copyable(name(key))))];
 }
 
 function deadlineOf({deadline, height}) {
@@ -174,7 +218,8 @@ function roleBadge(address, currency) {
   return role && badge('anchored', `${currency.code} ${role}`);
 }
 
-function historyTable(address, {transfers, problem, next_cursor: more}, filter) {
+function historyTable(address, {transfers, problem, next_cursor: more}, filter, kept) {
+  if (transfers.length === 0) kept.rows = transfers;
   if (problem) return empty('Not available here', problem.message);
   if (transfers.length === 0 && filter) {
     return empty('No match for that memo', more ? 'An older transfer may have it.' : 'A memo must match exactly. Clear the filter to see all its transfers.');
@@ -185,13 +230,15 @@ function historyTable(address, {transfers, problem, next_cursor: more}, filter) 
   const amount = transfer => amountCell(transfer,
     transfer.amount !== '0' && html(sent(transfer) || transfer.refund ? 'span' : 'span.gain', sign(transfer), money(transfer.amount, transfer.currency)));
   const fee = transfer => sent(transfer) && transfer.fee !== '0' && `−${money(transfer.fee, transfer.currency)}`; // only the sender pays it
-  return table(transfers, transfer => transfer.id,
+  const status = transfer => badge(kept.rows === transfers ? transfer.status : statusOf(transfer.height));
+  const ahead = ([shown]) => transfers[0].height > shown.height && counted(transfers[0].height - shown.height, 'block');
+  return heldStill(kept, transfers, rows => table(rows, transfer => transfer.id,
     ['Time', transfer => link(`transfer/${transfer.id}`, stamp(transfer.time_ms))],
     [...idColumn, 'wide'],
-    ['Status', transfer => badge(transfer.status), 'wide'],
+    ['Status', status, 'wide'],
     ['Block', transfer => blockLink(transfer.height), 'wide'],
-    ['With', transfer => html('span.stacked', accountLink(sent(transfer) ? transfer.to_address : transfer.from_address), html('span.narrow', badge(transfer.status)))],
+    ['With', transfer => html('span.stacked', accountLink(sent(transfer) ? transfer.to_address : transfer.from_address), html('span.narrow', status(transfer)))],
     memoColumn,
     ['Amount', transfer => html('span.stacked', amount(transfer), fee(transfer) && html('span.narrow.muted', `fee ${fee(transfer)}`)), 'right'],
-    ['Fee', transfer => fee(transfer) || html('span.muted', '–'), 'right.wide']);
+    ['Fee', transfer => fee(transfer) || html('span.muted', '–'), 'right.wide']), ahead);
 }

@@ -3,7 +3,7 @@
 import {html} from './dom.js';
 import {chain, factsOf, get} from './network.js';
 import {ago, badge, card, date, empty, heading, number, producerLink, short, table, untrusted} from './parts.js';
-import {FAILURES, describeInterruption, excuse} from './story.js';
+import {FAILURES, describeInterruption, excuse, withStalls} from './story.js';
 
 const LATEST = 30;
 const HABIT = 3;
@@ -40,12 +40,12 @@ export async function turnsPage() {
   const alone = ({key}) => handOffs.filter(handOff => handOff.gateways.length === 1 && handOff.gateways[0] === key);
   const suspect = member => member.suspect && [' ', badge('orphaned', 'suspect')];
   const about = `Since ${date(sinceMs)}, as this gateway saw it and as signers with over 30% of the weight told it. Nothing proves it, so compare with other gateways.`;
-  if (handOffs.length === 0) return [heading('Failed turns', about), interruptionsCard(interruptions), html('section.card', empty('None on record', 'A gateway keeps this record for an hour, and loses it when it restarts.'))];
+  if (handOffs.length === 0) return [heading('Failed turns', about), interruptionsCard(withStalls(interruptions)), html('section.card', empty('None on record', 'A gateway keeps this record for an hour, and loses it when it restarts.'))];
   return [
     heading('Failed turns', about),
-    interruptionsCard(interruptions),
+    interruptionsCard(withStalls(interruptions)),
     card('Producers', undefined,
-      html('p.note.muted', 'A suspect has failed at least three times, and more than all the others together. Silent turns within 30 s are one failure. ',
+      html('p.note.muted', 'A suspect has failed at least three times, and more than all the others together. Turns in which it was silent or passed over within 30 s are one failure. ',
         'The signers can replace it if it is a standing producer.'),
       html('div.failing', table(producers.filter(producer => lostBy(producer).length > 0), producer => producer.key,
         ['Producer', producer => [producerLink(producer.key), failuresOf(producer) >= HABIT && suspect(producer)]],
