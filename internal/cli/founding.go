@@ -191,7 +191,7 @@ With --private, balances.bin is for members and followers alone: docs/operate/pr
 				Currencies: currencyEdits(f.currencies), Buckets: f.buckets.read(), SelfUpgrade: f.selfUpgrade,
 			}
 			balances := withProgress(cmd, f.balances, f.unit)
-			balances.Totals = f.totals
+			balances.Totals, balances.IsPrivacyChosen = f.totals, cmd.Flags().Changed("private")
 			if err := founding.Found(cmd.Context(), &f.genesis, nodes, balances, f.out); err != nil {
 				return err
 			}
@@ -273,6 +273,7 @@ func (f *genesisFlags) settlePrivacy() error {
 func newGenesisCheckCommand() *cobra.Command {
 	var balances string
 	var unit sheet.Unit
+	var mayBeOpen bool
 	command := &cobra.Command{
 		Use:   "check GENESIS",
 		Short: "Show what a genesis says, and check it against the agreed balances",
@@ -281,7 +282,8 @@ the chain id with the other operators: it is the hash of all the rest. It fails 
 genesis lacks either of the two keys of the signer.json beside it, or is dated ahead.
 
 With --balances it also checks the opening balances against that CSV, and writes
-balances.bin beside the genesis.`,
+balances.bin beside the genesis. If those are a chain's last balances, it shows which of
+that chain's settings have changed, and fails if a private network has become open.`,
 		Example: "  quillway genesis check signer/genesis.json --balances balances.csv",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -299,6 +301,9 @@ balances.bin beside the genesis.`,
 			if balances == "" {
 				return nil
 			}
+			if err := compareWithLast(cmd.OutOrStdout(), genesis, balances, mayBeOpen); err != nil {
+				return err
+			}
 			if err := founding.Check(cmd.Context(), genesis, withProgress(cmd, balances, unit), filepath.Dir(args[0])); err != nil {
 				return err
 			}
@@ -307,6 +312,7 @@ balances.bin beside the genesis.`,
 		},
 	}
 	command.Flags().StringVar(&balances, "balances", "", "the CSV `file` of opening balances")
+	command.Flags().BoolVar(&mayBeOpen, "now-open", false, "the operators have agreed that a private network goes on as an open one")
 	bindUnit(command, &unit)
 	return command
 }

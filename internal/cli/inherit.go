@@ -3,10 +3,13 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/pflag"
 
+	"github.com/tallyport/quillway/internal/tools/closing"
 	"github.com/tallyport/quillway/internal/tools/founding"
+	"github.com/tallyport/quillway/internal/tools/succession"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -43,6 +46,19 @@ func (f *genesisFlags) inherit(flags *pflag.FlagSet) error {
 	}
 	// These have flags that edit the settings, or have none.
 	settings.More = ledger.Additions{Currencies: added.Currencies, Openers: added.Openers, RefWindow: added.RefWindow, StandIns: added.StandIns}.More()
+	return nil
+}
+
+// compareWithLast shows an operator what the founder has changed, if the CSV has a chain's last balances.
+func compareWithLast(out io.Writer, genesis *ledger.Genesis, csv string, mayBeOpen bool) error {
+	last, _, err := founding.Balances{CSV: csv}.LastSettings()
+	if last == nil {
+		return err
+	}
+	fmt.Fprint(out, "\n", succession.DescribeRefounding(last, closing.KeptSettings(&genesis.Settings, genesis), genesis))
+	if last.Private() && !genesis.Settings.Private() && !mayBeOpen {
+		return fmt.Errorf("%s is of a private network, and this genesis would show every account to anyone, for good; do not start on it, or if that was agreed, add --now-open", csv)
+	}
 	return nil
 }
 

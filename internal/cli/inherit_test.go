@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/audit"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/tools/closing"
 	"github.com/tallyport/quillway/ledger"
@@ -135,4 +136,70 @@ func TestTheAuditSendsNoPassOverPlainHTTP(t *testing.T) {
 	require.ErrorContains(t, check("http://gateway.example"), "use https://")
 	require.NoError(t, check("https://gateway.example"))
 	require.NoError(t, check("http://127.0.0.1:1"))
+}
+
+type listedAccounts map[uint64]oneAccount
+
+func (l listedAccounts) Len() uint64 { return uint64(len(l)) }
+
+func (l listedAccounts) At(position uint64) (ledger.Key, ledger.Account) { return l[position].At(0) }
+
+// lastBalances founds a private network, and returns its last balances once it has taken some fees.
+func (f founder) lastBalances(fees uint64) string {
+	owner := ledger.KeyOf(ledger.DevKey(1))
+	first, _, err := f.found(owner.Address()+",900\n", "--private --min-fee 1 --reserve 0")
+	require.NoError(f, err)
+	accounts := listedAccounts{0: {owner, 900 - fees}}
+	if fees > 0 {
+		accounts[1] = oneAccount{ledger.NetworkAccount, fees}
+	}
+	var last strings.Builder
+	require.NoError(f, closing.Books{Genesis: first, Settings: &first.Settings, Height: 9, Accounts: accounts}.Write(&last))
+	return last.String()
+}
+
+var notesAndStates = regexp.MustCompile(`(?m)^#.*\n|,(state|nonce.*)$`)
+
+func TestLastBalancesThatHaveLostTheirNotesAreKnownByTheirFees(t *testing.T) {
+	f := newFounder(t)
+	bare := notesAndStates.ReplaceAllString(f.lastBalances(7), "")
+	_, _, err := f.found(bare, "--min-fee 1 --reserve 0")
+	require.ErrorContains(t, err, "may be a chain's last balances")
+	genesis, _, err := f.found(bare, "--min-fee 1 --reserve 0 --private")
+	require.NoError(t, err)
+	require.True(t, genesis.Settings.Private())
+}
+
+func TestLastBalancesWithNoNotesAndNoFeesFoundNoOpenNetwork(t *testing.T) {
+	if knownbug.Expect(t, "the network has become open") {
+		return
+	}
+	f := newFounder(t)
+	genesis, _, err := f.found(notesAndStates.ReplaceAllString(f.lastBalances(0), ""), "--min-fee 1 --reserve 0")
+	require.True(t, err != nil || genesis.Settings.Private(), "the network has become open")
+}
+
+func TestACheckShowsWhatTheFounderHasChangedAndStopsAPrivateNetworkFromOpening(t *testing.T) {
+	f := newFounder(t)
+	last := f.lastBalances(7)
+	check := func(founders, own string) (string, error) {
+		dir := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "last.csv"), []byte(last), 0o600))
+		_, err := runLine(t, newGenesisCommand(), fmt.Sprintf("--name n --any-simulator --balances %s/last.csv --out %[1]s %s%s", dir, founders, f.descriptors))
+		require.NoError(t, err)
+		return runLine(t, newGenesisCommand(), fmt.Sprintf("check %s/genesis.json --balances %[1]s/last.csv %s", dir, own))
+	}
+	printed, err := check("", "")
+	require.NoError(t, err)
+	require.Contains(t, printed, "The settings are those of the earlier network.")
+
+	spy := ledger.KeyOf(ledger.DevKey(2))
+	printed, err = check("--min-fee 5 --follower "+spy.Address(), "")
+	require.NoError(t, err)
+	require.Regexp(t, "(?s)has changed these settings.*least fee.*the follower "+spy.String(), printed)
+
+	_, err = check("--private=false", "")
+	require.ErrorContains(t, err, "is of a private network")
+	_, err = check("--private=false", "--now-open")
+	require.NoError(t, err)
 }

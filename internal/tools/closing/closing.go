@@ -61,7 +61,7 @@ func (b Books) Write(out io.Writer) error {
 		_, _ = w.WriteString(totals[number].notes(number, c))
 	}
 	_, _ = w.WriteString(noteOfPockets(b.admittedPockets()))
-	_, _ = w.WriteString(noteOfSettings(keptSettings(b.Settings, b.Genesis)))
+	_, _ = w.WriteString(noteOfSettings(KeptSettings(b.Settings, b.Genesis)))
 	_, _ = w.WriteString(header)
 	for pocket := range b.admittedPockets() {
 		_, _ = w.WriteString(PocketMark + pocket.Address() + "\n")

@@ -13,9 +13,9 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// keptSettings returns what a new network keeps of these: all but what names the old nodes, or was chosen for their number.
+// KeptSettings returns what a new network keeps of these: all but what names the old nodes, or was chosen for their number.
 // The supplies are left to the rows, and the pace is spelt out, since the old genesis is not at hand there.
-func keptSettings(s *ledger.Settings, genesis *ledger.Genesis) *ledger.Settings {
+func KeptSettings(s *ledger.Settings, genesis *ledger.Genesis) *ledger.Settings {
 	a := s.Additions()
 	a.NonKeepers, a.Rates, a.Copies, a.Simulator = nil, nil, 0, ledger.Key{}
 	a.Joining, a.NoticeID, a.Earlier = nil, ledger.Hash{}, ledger.EarlierChain{}

@@ -40,7 +40,7 @@ func TestEverySettingIsHandedOnUnlessItIsAboutTheOldNodes(t *testing.T) {
 	fill(reflect.ValueOf(&added).Elem())
 	old.RuleVersion, old.More = ledger.NewestRuleVersion, added.More()
 
-	kept, err := SettingsOf([]byte(noteOfSettings(keptSettings(&old, new(ledger.Genesis)))))
+	kept, err := SettingsOf([]byte(noteOfSettings(KeptSettings(&old, new(ledger.Genesis)))))
 	require.NoError(t, err)
 	added.Currencies[0].Supply = 0
 	for _, pair := range [][2]any{{old, *kept}, {added, kept.Additions()}} {

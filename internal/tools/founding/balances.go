@@ -43,6 +43,8 @@ type Balances struct {
 	Progress Progress // may be nil
 	// IsFounded says that the rows will be compared with the root in a genesis, so no note can hide one.
 	IsFounded bool
+	// IsPrivacyChosen says that the founder has named the network private or open, and so does not count on the file for that.
+	IsPrivacyChosen bool
 }
 
 // convert reads the CSV, and replaces the balances file at out if accept agrees to the opening, and to the

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/tools/closing"
 	"github.com/tallyport/quillway/internal/tools/succession"
 	"github.com/tallyport/quillway/ledger"
@@ -154,6 +155,19 @@ func TestNoCutOfAHandWrittenFileReleasesItsOnlyFrozenAccount(t *testing.T) {
 	opened, err := refound(t, file, terms, "9")
 	require.NoError(t, err)
 	require.Contains(t, opened, entry{ledger.IdleAccount(1), ledger.Account{Balance: 5, Frozen: true}})
+}
+
+func TestAHandWrittenFileThatHasLostAnEmptyFrozenRowIsRefused(t *testing.T) {
+	if knownbug.Expect(t, "the frozen account is gone") {
+		return
+	}
+	terms := []string{"USD,decimals=0,min-fee=0,reserve=0,freezer=" + ledger.IdleAccount(3).Address()}
+	kept, lost := ledger.IdleAccount(0).Address()+",9\n", ledger.IdleAccount(1).Address()+",0,frozen\n"
+	opened, err := refound(t, kept+lost, terms, "9")
+	require.NoError(t, err)
+	require.Contains(t, opened, entry{ledger.IdleAccount(1), ledger.Account{Frozen: true}})
+	_, err = refound(t, kept, terms, "9")
+	require.Error(t, err, "the frozen account is gone")
 }
 
 func TestANewNetworkKeepsEveryNonceAndFenceAndNamesTheEarlierChain(t *testing.T) {

@@ -102,6 +102,7 @@ type table struct {
 	earlier   closing.Earlier // likewise
 	past      closing.Past    // of the rows
 	isLast    bool            // the rows are a chain's last balances
+	hasFees   bool            // a row is the network's own account, which only a chain's fees fill
 	isPipe    bool            // so its head could not be read beforehand
 	mayFreeze bool            // some currency has a freezer
 	doubt     error           // why the file may lack money, though every row is sound
@@ -194,6 +195,7 @@ func (t *table) add(r *row, key ledger.Key) error {
 		t.runs = append(t.runs, run{t.rows, uint64(r.line)})
 	}
 	t.past.Add(closing.PastOf(key, r.account))
+	t.hasFees = t.hasFees || key == ledger.NetworkAccountOf(key.Currency())
 	t.rows++
 	return nil
 }

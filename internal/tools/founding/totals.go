@@ -70,6 +70,9 @@ func (b Balances) carryOver(read *table, settings *ledger.Settings) error {
 		return fmt.Errorf("%s has a chain's last balances, whose settings are read first; give a file, and not a pipe", b.CSV)
 	case noted.ChainID == ledger.Hash{} && read.past == closing.Past{} && read.isLast:
 		return fmt.Errorf("%s has a chain's last balances without its accounts' nonces, so wallets could pay its refs again; write the file again with this release", b.CSV)
+	case noted.ChainID == ledger.Hash{} && read.past == closing.Past{} && read.hasFees && !b.IsPrivacyChosen:
+		return fmt.Errorf("%s has a row for the network's own account, so it may be a chain's last balances that have lost their notes and nonces. A private network would then "+
+			"become open, and wallets could pay their refs again. Get a whole copy; or to go on from the amounts alone, give --private or --private=false", b.CSV)
 	case noted.ChainID == ledger.Hash{} && read.past == closing.Past{}:
 		return nil
 	case noted.ChainID == ledger.Hash{}:

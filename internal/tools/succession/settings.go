@@ -181,6 +181,16 @@ func (p *Proposal) describeSettings() string {
 	return text
 }
 
+// DescribeRefounding compares the settings that a chain handed on with those of the genesis that follows it. Neither names a node.
+func DescribeRefounding(last, next *ledger.Settings, genesis *ledger.Genesis) string {
+	changes := details(numbersOf(last, genesis), numbersOf(next, genesis)) +
+		describeCurrencies(last.Currencies(), next.Currencies()) + describeOpeners(last.Openers(), next.Openers(), next.Currencies())
+	if changes == "" {
+		return "The settings are those of the earlier network.\n"
+	}
+	return "The founder has changed these settings of the earlier network:\n\n" + changes
+}
+
 func numbersOf(s *ledger.Settings, genesis *ledger.Genesis) []field {
 	simulator := None
 	if key := s.Additions().Simulator; key != (ledger.Key{}) {
