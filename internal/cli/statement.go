@@ -236,7 +236,7 @@ func (f timeFlag) String() string { return formatTime(*f.time) }
 func (f timeFlag) Set(text string) error {
 	millis, err := strconv.ParseInt(text, 10, 64)
 	if err == nil && (millis == 0 || millis > 1e11) { // less would be seconds, or a date without its dashes
-		*f.time = time.UnixMilli(millis)
+		*f.time = time.UnixMilli(millis).UTC()
 		return nil
 	}
 	for _, layout := range []string{time.RFC3339, time.DateOnly} {

@@ -35,6 +35,14 @@ func TestANodeThatIsStillSyncingHasNoTip(t *testing.T) {
 	require.ErrorContains(t, err, "still downloading")
 }
 
+func TestANodeThatLacksTheBlocksOfManyHeadersHasNoTip(t *testing.T) {
+	for headers, isFit := range map[int]bool{50: true, 52: true, 57: false, 900: false} {
+		source := answering(t, fmt.Sprintf(`{"result":{"blocks":50,"headers":%d,"bestblockhash":"ab","mediantime":%d}}`, headers, time.Now().Unix()))
+		_, _, err := source.Tip(t.Context(), ledger.Hash{})
+		require.Equal(t, isFit, err == nil, "with %d headers: %v", headers, err)
+	}
+}
+
 func TestErrorsDoNotShowThePassword(t *testing.T) {
 	for _, url := range []string{"http://user:secret@127.0.0.1:1", "http://user:secret@bad host"} {
 		err := NewRPC(url).Call(t.Context(), new(any), "getblockcount")

@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/xml"
 	"errors"
@@ -96,6 +97,9 @@ func WriteCamt053(s *client.Statement, began time.Time, showMemo func([]byte) st
 	if s.Ended() {
 		to, closing = s.Until.Add(-time.Millisecond), "CLBD"
 	}
+	// Importers cut the time off, so the day must be that of the period's own zone.
+	zone := cmp.Or(s.Since, s.Until).Location()
+	stamp := func(t time.Time) string { return t.In(zone).Format(ledger.TimeLayout) }
 	id := fmt.Sprintf("%.16x", sha256.Sum256(fmt.Append(nil, s.Account, from.UnixMilli(), " ", to.UnixMilli())))
 	books := statement{
 		ID: id, Created: stamp(latest), From: stamp(from), To: stamp(to), Account: *b.account(s.Account),
@@ -120,8 +124,6 @@ func WriteCamt053(s *client.Statement, began time.Time, showMemo func([]byte) st
 	document, err := xml.MarshalIndent(camt{MessageID: id, Created: stamp(latest), Statement: books}, "", "  ")
 	return fmt.Appendf(nil, "%s%s\n", xml.Header, document), err
 }
-
-func stamp(t time.Time) string { return t.UTC().Format(ledger.TimeLayout) }
 
 // refOf is the same in every statement that has the movement.
 func refOf(m client.Movement) string {

@@ -84,6 +84,11 @@ func TestAStatementIsWrittenAsTheFileThatPassedTheSchema(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, string(want), string(got))
 
+	s.Until = today.In(time.FixedZone("", -10*3600))
+	got, err = write()
+	require.NoError(t, err)
+	require.Contains(t, string(got), "<DtTm>2027-01-30T22:00:00.000-10:00</DtTm>", "an entry has the day of the period's zone")
+
 	s.Closing++
 	_, err = write()
 	require.ErrorContains(t, err, "cannot carry 0.00004001 BTC")

@@ -118,7 +118,7 @@ func (p *Past) isOwn(a absentee) bool {
 
 func (p *Past) checkRow(row Row, currency ledger.Currency) error {
 	switch t := p.Signed[row.Ref]; {
-	case t == nil && !row.numbered && ruined.MatchString(row.Ref):
+	case t == nil && !row.numbered && p.Origins == nil && ruined.MatchString(row.Ref):
 		return fmt.Errorf("the ref %q is what a spreadsheet leaves of a long number or a formula, so nobody can tell whether the row was paid. %s", row.Ref, restoreRefs)
 	case t == nil:
 	case !row.wasSignedAs(t):
@@ -186,7 +186,7 @@ func (p *Past) refuseRepeat(unsigned []Row, absent []absentee, all []Row) error 
 	}
 	slices.SortFunc(absent, func(a, b absentee) int { return cmp.Compare(b.SignedNonce(), a.SignedNonce()) })
 	for _, a := range absent {
-		if a.numbered || len(byWords) == 0 {
+		if a.numbered || len(byWords) == 0 || p.Origins != nil && p.NotedOrigins[a.ref] != "" { // no spreadsheet touches a bank's orders
 			continue
 		}
 		row := byWords[wordsOf(a.ref)]

@@ -83,6 +83,19 @@ func TestARefThatStandsForManyIsNeverSigned(t *testing.T) {
 	}
 }
 
+func TestTheIDsOfTwoBanksOrdersAreNeverTakenForASpreadsheetsWork(t *testing.T) {
+	for earlier, id := range map[string]string{"2027011000000011": "2027011000000010", "INV-12": "2027-01-12", "PO-1": "1.2E+15"} {
+		rows, err := parse("to;amount;ref;memo\nANN;6;"+id, "pay")
+		require.NoError(t, err)
+		past := newPayout(true, map[string]ledger.Transfer{earlier: fiveToAnn})
+		require.ErrorContains(t, past.Compare(rows, ledger.Currency{}), "spreadsheet")
+		past.Origins = map[string]string{id: "february"}
+		require.Equal(t, earlier == "PO-1", past.Compare(rows, ledger.Currency{}) == nil, "the earlier ref may be from a spreadsheet")
+		past.NotedOrigins = map[string]string{earlier: "january"}
+		require.NoError(t, past.Compare(rows, ledger.Currency{}))
+	}
+}
+
 func TestRefsThatOnlyLookAlikeAreSeparatePayments(t *testing.T) {
 	for _, pair := range [][2]string{
 		{"004471", "004472"}, {"inv-01", "inv-1"}, {"2027-01", "2027-02"}, {"2027-01-02", "2027-02-01"}, {"Jan-27", "Feb-27"}, {"2027-01/2", "2027-02/1"},
