@@ -35,9 +35,15 @@ func (w *Wallet) readingAt(t time.Time) once.Reading {
 	}
 }
 
+// hasLeapt reports whether the device has slept since the dating, or has had its clock set forward. Those look alike, and both
+// move the chain's date on too, so that the two clocks' agreement shows nothing.
+func (w *Wallet) hasLeapt(now time.Time) bool {
+	return timeBetween(w.dated.at, now)-now.Sub(w.dated.at) > w.client.currentWithin()
+}
+
 // noteDate takes the date of a block that has just been proven. The caller holds w.mu.
 func (w *Wallet) noteDate(date time.Time, isNewest bool) {
-	if now := time.Now(); w.dated.at.IsZero() || w.readingAt(now).YieldsTo(date.UnixMilli(), isNewest) {
+	if now := time.Now(); w.dated.at.IsZero() || isNewest && w.hasLeapt(now) || w.readingAt(now).YieldsTo(date.UnixMilli(), isNewest) {
 		w.dated.date, w.dated.at = date, now
 	}
 	w.dated.isSure = w.dated.isSure || isNewest

@@ -35,7 +35,8 @@ export class Clock {
 
   /** Takes the date of a block that has been proven. */
   noteDate(dateMs: number, isNewest: boolean, at = instant()): this {
-    if (!this.#dated || yieldsTo(this.#reading(at), dateMs, isNewest)) this.#dated = { dateMs, at };
+    if (!this.#dated || (isNewest && this.#hasLeapt(at)) || yieldsTo(this.#reading(at), dateMs, isNewest))
+      this.#dated = { dateMs, at };
     this.#isSure ||= isNewest;
     return this;
   }
@@ -53,6 +54,15 @@ export class Clock {
   /** The date from which a payment that was ordered at a time counts. */
   chainMs(at = instant()): number {
     return this.#dated ? dateOf(this.#reading(at)) : at.wallMs;
+  }
+
+  /**
+   * Whether the device has slept since the dating, or has had its clock set forward. Those look alike, and both move the
+   * chain's date on too, so that the two clocks' agreement shows nothing.
+   */
+  #hasLeapt(at: Instant): boolean {
+    const since = this.#dated!.at;
+    return msBetween(since, at) - (at.monotonicMs - since.monotonicMs) > this.#slackMs;
   }
 
   #reading(at: Instant): Reading {

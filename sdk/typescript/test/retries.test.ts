@@ -119,8 +119,10 @@ describe("a wallet", { concurrency: 4 }, () => {
   it("takes a step of its device's clock back at the next proof", () => {
     const before = { monotonicMs: 0, wallMs: 1_000_000 };
     const after = { monotonicMs: 1000, wallMs: 4_601_000 };
-    const clock = new Clock(10_000).noteProof(1_000_000, true, 1_000_000, before);
-    assert.equal(clock.noteProof(1_001_000, true, 1_001_000, after).chainMs(after), 1_001_000);
+    for (const repliedAtMs of [1_001_000, undefined]) {
+      const clock = new Clock(10_000).noteProof(1_000_000, true, 1_000_000, before);
+      assert.equal(clock.noteProof(1_001_000, true, repliedAtMs, after).chainMs(after), 1_001_000);
+    }
   });
 
   it("counts the time that its device has slept", () => {
