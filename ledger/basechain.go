@@ -73,6 +73,7 @@ type DatedBlock struct {
 type HeaderFile struct {
 	blocks []DatedBlock
 	places map[Hash]int
+	below  Hash // the first one's parent
 }
 
 // ParseHeaderFile reads consecutive base headers of 80 bytes, end to end or in hex.
@@ -85,7 +86,8 @@ func ParseHeaderFile(file []byte) (*HeaderFile, error) {
 	if len(file) == 0 || len(file)%size != 0 {
 		return nil, errors.New("a header file holds base headers of 80 bytes, end to end or in hex")
 	}
-	f := &HeaderFile{places: map[Hash]int{}}
+	first := BaseHeader(file)
+	f := &HeaderFile{places: map[Hash]int{}, below: first.Parent()}
 	for chunk := range slices.Chunk(file, size) {
 		header, i := BaseHeader(chunk), len(f.blocks)
 		if i > 0 && header.Parent() != f.blocks[i-1].Hash {
@@ -112,12 +114,15 @@ func (f *HeaderFile) From(_ context.Context, block Hash) ([]DatedBlock, error) {
 	return slices.Clone(f.blocks[i:min(i+FinalDepth, len(f.blocks))]), nil
 }
 
-// HeightOf implements NumberedBaseChain. A header does not give its height, so the file must reach one of the landmarks.
+// HeightOf implements NumberedBaseChain. A header does not give its height, so the file must reach one of the landmarks,
+// or begin just above one.
 func (f *HeaderFile) HeightOf(_ context.Context, block Hash, landmarks BaseHeights) (uint64, error) {
 	place, held := f.places[block]
 	for landmark, height := range landmarks {
 		if from, reached := f.places[landmark]; held && reached {
 			return uint64(max(int64(height)+int64(place-from), 0)), nil
+		} else if held && landmark == f.below {
+			return height + 1 + uint64(place), nil
 		}
 	}
 	return 0, nil

@@ -114,6 +114,18 @@ func TestAHeaderFileMustBeAChain(t *testing.T) {
 	require.Equal(t, ledger.Checkpoints{h[0].Hash(): true, h[1].Hash(): true}, trusted)
 }
 
+func TestAHeaderFileKnowsItsHeightsFromALandmarkInItOrJustBelowIt(t *testing.T) {
+	_, r := finalReceipt()
+	h := r.Settlement.BaseHeaders
+	file, err := ledger.ParseHeaderFile(append(h[2][:], h[3][:]...))
+	require.NoError(t, err)
+	for landmark, want := range []uint64{0, 103, 103, 103, 0} {
+		height, err := file.HeightOf(t.Context(), h[3].Hash(), ledger.BaseHeights{h[landmark].Hash(): uint64(100 + landmark)})
+		require.NoError(t, err)
+		require.Equal(t, want, height, "by block %d", landmark)
+	}
+}
+
 func TestChangingAnyByteOfAReceiptMakesItFail(t *testing.T) {
 	genesis, r := finalReceipt()
 	data := r.Bytes()

@@ -218,7 +218,8 @@ func showUnproven(cmd *cobra.Command, asJSON bool, err error) error {
 	case errors.Is(err, ledger.ErrRetired):
 		verdict, opening = "retired", "the receipt is neither proven nor shown to be forged"
 		err = fmt.Errorf("%w. If it was final before they retired, the base chain can prove it: %s. "+
-			"Give a checkpoint as HASH@HEIGHT, and headers that run on past the retirement", err, baseAdvice)
+			"Give a checkpoint as HASH@HEIGHT, and headers that run on past the retirement. "+
+			"If those do, a reorg may have dropped the one block whose height was known; begin them just after the base block of the genesis", err, baseAdvice)
 	case errors.Is(err, ledger.ErrUnknownRules):
 		verdict, opening = "unknown_rules", "the receipt cannot be checked"
 	case errors.Is(err, ledger.ErrConflict):

@@ -102,11 +102,12 @@ export function baseHeaders(file: Uint8Array | string): BaseChain {
     blocks.push({ hash: toHex(last), minedByMs: minedByMs(header) });
   }
   const places = new Map(blocks.map(({ hash }, i) => [hash, i]));
+  const placeOf = (landmark: string) => (landmark === toHex(bytes.subarray(4, 36)) ? -1 : places.get(landmark));
   return {
     holds: async (block) => places.has(block),
     async heightOf(block, landmarks) {
-      const [landmark, height] = [...landmarks].find(([hash]) => places.has(hash)) ?? [];
-      return landmark && places.has(block) ? height! + places.get(block)! - places.get(landmark)! : undefined;
+      const [landmark, height] = [...landmarks].find(([hash]) => placeOf(hash) !== undefined) ?? [];
+      return landmark && places.has(block) ? height! + places.get(block)! - placeOf(landmark)! : undefined;
     },
     async from(block, most) {
       const first = places.get(block) ?? blocks.length;

@@ -31,6 +31,13 @@ test("retired keys are believed by base heights, and by no date", async () => {
   }
 });
 
+test("a file of headers counts its heights from the block below it too", async () => {
+  const { fork } = vectors.saved_receipts[0];
+  const [below, top] = [fork[0], fork[5]].map((header) => toHex(baseHash(fromHex(header))));
+  assert.equal(await baseHeaders(fork.slice(1).join("")).heightOf!(top!, new Map([[below!, 100]])), 105);
+  assert.equal(await baseHeaders(fork.slice(2).join("")).heightOf!(top!, new Map([[below!, 100]])), undefined);
+});
+
 test("a head's mark is the one that its header names", () => {
   const head = fromHex(vectors.head);
   assert.equal(Reader.whole(head, readMarkedHead).mark?.final, vectors.head_final);
