@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -94,6 +95,19 @@ func (d smallDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
 		usage.AvailBytes -= uint64(info.Size())
 	}
 	return usage, err
+}
+
+func TestTheLogKeepsEveryBlockHoweverLongTheBucketsAreDead(t *testing.T) {
+	if knownbug.Expect(t, "the last copy outside data is gone") {
+		return
+	}
+	c := chainOf(100)
+	l, err := Open(smallDisk{vfs.NewMem(), 8 << 20}, "votes", c)
+	require.NoError(t, err)
+	for height := uint64(50); height <= 800; height += 10 {
+		c.growTo(t, l, height)
+	}
+	require.True(t, c.isIn(l, 1), "the last copy outside data is gone")
 }
 
 func TestADeadBucketLetsTheLogUseItsRoomAndIsToldOfLongBeforeABlockGoes(t *testing.T) {
