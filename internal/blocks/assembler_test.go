@@ -242,6 +242,7 @@ func TestAStreamThatIsAbandonedHalfCheckedCountsForNothing(t *testing.T) {
 		chain: story.Open(vfs.NewMem()), id: relay.Stream{Turn: block.Turn, Height: 1},
 		body:     new(body),
 		proposal: &tenure.Proposal{Head: block.Head, Chunks: 1},
+		yield:    func(context.Context, uint64) bool { return true },
 	}
 	s.add(Payload(false, withForgery(block.Transfers, 1)))
 	s.ctx, s.abandon = context.WithCancel(t.Context())

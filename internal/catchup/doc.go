@@ -84,6 +84,8 @@ package catchup
 //
 //   - A claim of a height. From: Anyone. Time: One round of asking at a time. Members that claim it are asked before
 //     strangers. Memory: 4,096 peers' claims. The node sends: A request.
+//   - A head and its certificate, unasked. From: The acting producer, under a window. Time: A hash; and their checks once the
+//     node lacks three in a row. After a false one that producer goes unheard for 10 minutes. Memory: 512 heads, none with a switch.
 //   - Silence, or a slow answer. From: Whoever was asked. Time: A fixed wait: 150 ms near the tip, 1 s in a replay and 1.5 s
 //     for a piece, plus the answer's time at 8 MiB a second. Then a peer drawn by weight is asked too. Memory: 16 calls for
 //     each part, and 32 runs or 16 pieces at a time. The node sends: A request.

@@ -35,6 +35,9 @@ func (s *Syncer) nextHeads(ctx context.Context) ([]*ledger.Tip, ledger.Key, erro
 			}
 		}
 	}
+	if tips := s.announcedAfter(tip); tips != nil {
+		return tips, ledger.Key{}, nil
+	}
 	tips, giver, err := s.fetchHeads(ctx, tip, s.checkHeads)
 	if errors.Is(err, errLacking) {
 		if own := s.ownNextHeads(tip); len(own) > 0 {

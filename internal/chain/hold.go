@@ -1,9 +1,11 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,7 +55,7 @@ func (c *Chain) AwaitParent(ctx context.Context, head *ledger.Head) error {
 
 func (c *Chain) beginHold(b *ledger.Block, executed *accounts.Draft, matchesRoot func() bool) (finish func() error) {
 	began := time.Now()
-	held, write, err := c.admit(b, executed, matchesRoot)
+	held, write, err := c.admit(b, executed, matchesRoot, nil)
 	return func() error {
 		if writeErr := write.wait(); writeErr != nil {
 			return writeErr
@@ -67,8 +69,36 @@ func (c *Chain) beginHold(b *ledger.Block, executed *accounts.Draft, matchesRoot
 	}
 }
 
-// admit puts a valid block in the tree. It may have begun to write an invalid one.
-func (c *Chain) admit(b *ledger.Block, executed *accounts.Draft, matchesRoot func() bool) (*heldBlock, *blockWrite, error) {
+// HoldRun is Hold for consecutive blocks whose transfers are known to match their headers. They share one write, which
+// only Commit waits for. It returns how many of the first it has held, or has found the tip to have passed.
+//
+// None but the last may take the branch past MostBytesInFlight, and a switch block must come alone.
+func (c *Chain) HoldRun(blocks []*ledger.Block) (int, error) {
+	var unsaved []*ledger.Block
+	for _, b := range blocks {
+		if held, _ := c.held.get(b.Hash()); held == nil && b.Height > c.Tip().Height {
+			defer c.held.beginCheck(b.Hash())()
+			unsaved = append(unsaved, b)
+		}
+	}
+	var write *blockWrite
+	if len(unsaved) > 0 {
+		write = c.beginStore(unsaved...)
+	}
+	for i, b := range blocks {
+		shared := write
+		if !slices.Contains(unsaved, b) {
+			shared = nil
+		}
+		if _, own, err := c.admit(b, nil, func() bool { return true }, shared); err != nil && b.Height > c.Tip().Height {
+			return i, cmp.Or(write.wait(), own.wait(), err)
+		}
+	}
+	return len(blocks), nil
+}
+
+// admit puts a valid block in the tree, and writes it unless a write that has it has begun. It may write an invalid one.
+func (c *Chain) admit(b *ledger.Block, executed *accounts.Draft, matchesRoot func() bool, write *blockWrite) (*heldBlock, *blockWrite, error) {
 	hash := b.Hash()
 	parent, ok := c.footingOf(b.Parent, b.Switch != nil)
 	switch v := c.view.Load(); {
@@ -91,7 +121,9 @@ func (c *Chain) admit(b *ledger.Block, executed *accounts.Draft, matchesRoot fun
 	// The block is written while it is checked. An invalid one on disk does no harm,
 	// because every block is checked again when it is read back.
 	defer c.held.beginCheck(hash)()
-	write := c.beginStore(b)
+	if write == nil {
+		write = c.beginStore(b)
+	}
 	held, err := parent.check(b, executed, matchesRoot)
 	if err == nil {
 		held.write = write

@@ -13,11 +13,13 @@ import (
 // earlyHeights bounds the heights above the tip for which messages are kept: those of relay.EarlyLimit, at the quickest pace.
 const earlyHeights = uint64(relay.EarlyLimit / ledger.MinBlockInterval)
 
-// early keeps the producer's proposals and signature certificates that are too high for the rules, until the tip is near
+// early keeps the producer's proposals and certificates that are too high for the rules, until the tip is near
 // enough. Quick blocks leave a window behind in under a second, which is about what it takes to fetch some. So a node that
 // dropped these would trail the chain, fetching every block, though the relay had kept their chunks.
 type early struct {
 	proposals, certificates map[uint64]earlyMessage
+	// Of pledge and lock certificates only the last is kept, since it serves for its block's ancestors too.
+	pledged, decided map[uint64]earlyMessage
 }
 
 type earlyMessage struct {
@@ -26,17 +28,17 @@ type earlyMessage struct {
 }
 
 func newEarly() early {
-	return early{proposals: map[uint64]earlyMessage{}, certificates: map[uint64]earlyMessage{}}
+	return early{map[uint64]earlyMessage{}, map[uint64]earlyMessage{}, map[uint64]earlyMessage{}, map[uint64]earlyMessage{}}
 }
 
-// note keeps an event if the rules are about to drop it for its height. The mandate may be nil.
-func (e *early) note(event tenure.Event, tip *ledger.Tip, mandate *ledger.Mandate) {
+// note keeps an event if the rules are about to drop it for its height, or it is withheld from them. The mandate may be nil.
+func (e *early) note(event tenure.Event, tip *ledger.Tip, mandate *ledger.Mandate, withheld bool) {
 	received, ok := event.(tenure.Received)
 	if !ok || mandate == nil || received.From != mandate.Producer().Key || tip.Window() == 1 {
 		return
 	}
 	keep := func(kept map[uint64]earlyMessage, height, above uint64) {
-		if height > above && height <= above+earlyHeights {
+		if (height > above || withheld) && height <= above+earlyHeights {
 			kept[height] = earlyMessage{received, time.Now()}
 		}
 	}
@@ -46,9 +48,14 @@ func (e *early) note(event tenure.Event, tip *ledger.Tip, mandate *ledger.Mandat
 			keep(e.proposals, m.Head.Height, tenure.Horizon(tip))
 		}
 	case *tenure.Proof:
-		if m.Kind == ledger.KindSign {
-			keep(e.certificates, m.Height, tip.Height+tip.Window())
+		kept := e.certificates
+		if m.Kind != ledger.KindSign {
+			if kept = e.pledged; m.Kind == ledger.KindLock {
+				kept = e.decided
+			}
+			clear(kept)
 		}
+		keep(kept, m.Height, tip.Height+tip.Window())
 	}
 }
 
@@ -66,6 +73,8 @@ func (e *early) due(tip *ledger.Tip) (events []tenure.Event) {
 		}
 	}
 	take(e.proposals, tenure.Horizon(tip))
-	take(e.certificates, tip.Height+tip.Window())
+	for _, kept := range []map[uint64]earlyMessage{e.certificates, e.decided, e.pledged} {
+		take(kept, tip.Height+tip.Window())
+	}
 	return events
 }

@@ -34,7 +34,7 @@ func TestWhatTheProducerSendsTooEarlyIsHeardAgainOnceAndWithinBounds(t *testing.
 		producer, horizon := mandate.Producer().Key, tenure.Horizon(at(0))
 		for height := range 10 * earlyHeights {
 			for _, event := range append(messages(producer, height), messages(ledger.Key{2}, height)...) {
-				e.note(event, at(0), mandate)
+				e.note(event, at(0), mandate, false)
 			}
 		}
 		require.Len(t, e.proposals, int(earlyHeights))

@@ -4,12 +4,16 @@ import (
 	"sync"
 
 	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
 )
 
 const (
 	// slotsPerMember bounds the messages of one member that wait at once, and so how many of a
 	// liar's an honest vote can find ahead of it. It is more than a signer sends for one block.
 	slotsPerMember = 8
+	// Under a window the acting producer has producerSlots instead, which is a window's proposals and certificates. Rules that are
+	// that late work only on blocks which are certified already, and the syncer hears of that from the end of the queue.
+	producerSlots = 4 * ledger.MaxWindow
 	// nonMembersShare gives non-members one event in every 64, however busy the members keep the rules.
 	nonMembersShare = 64
 )
@@ -37,6 +41,7 @@ type inbox struct {
 	local      chan tenure.Event // from this node's own parts
 	members    chan queuedEvent  // from signers, producers and listed gateways
 	nonMembers chan tenure.Event // from anyone else; mostly read when the others are empty
+	producer   slots             // whichever is acting
 	looks      int               // calls of urgent, which only the loop makes
 
 	opened, closed chan struct{}
@@ -49,6 +54,7 @@ func newInbox() inbox {
 		local:      make(chan tenure.Event, 256),
 		members:    make(chan queuedEvent, 1024),
 		nonMembers: make(chan tenure.Event),
+		producer:   make(slots, producerSlots),
 		opened:     opened,
 		closed:     closed,
 		open:       sync.OnceFunc(func() { close(opened) }),

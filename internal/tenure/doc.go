@@ -39,8 +39,9 @@ package tenure
 //
 // # Bounds: the rules
 //
-//   - Queue for the rules. From: Anyone. Time: A member's message waits behind at most 8 of each other member's. Strangers
-//     get one event in 64, and any spare time. Memory: 1,024 messages of members, and one of a stranger.
+//   - Queue for the rules. From: Anyone. Time: A member's message waits behind at most 8 of each other member's, and
+//     under a window 64 of the acting producer's. Strangers get one event in 64, and any spare time.
+//     Memory: 1,024 messages of members, and one of a stranger.
 //   - `0x01` heartbeat. From: Counts from the acting producer. Time: No check. The node sends: A status, if the turns
 //     differ.
 //   - `0x02` ready. From: Signers, to a producer. Time: One pairing for a quorum. A forgery among them is found by halving.

@@ -31,3 +31,15 @@ func TestAWindowsStreamsAreSpreadAtOnceAndOutlastTheirTurnOnlyBriefly(t *testing
 		})
 	}
 }
+
+func TestAStreamIsQueuedOnlyIfEnoughOfItWaitsForTheTip(t *testing.T) {
+	scene(t, shape{signers: 10, gateways: 1, weight: equal, blockInterval: 50 * time.Millisecond}, func(t *testing.T, w *network) {
+		far, n := Stream{firstTurn, 3 * ledger.MaxWindow}, w.nodes[0]
+		for owner, parcel := range CodeOf(w.signers).Stripe(far, 0, make([]byte, 1000)) {
+			require.Equal(t, owner >= 7, n.Queued(far), "with the parcels of %d owners", owner)
+			n.Receive(w.signers.Signers[owner].Key, parcel.Frame())
+			n.Receive(w.signers.Signers[0].Key, parcel.Frame())
+		}
+		require.False(t, n.Queued(Stream{firstTurn, far.Height + 1}))
+	})
+}
