@@ -174,27 +174,34 @@ func checkProduct(pairs blst.Pairing) error {
 	return nil
 }
 
-// verifyTwoVotes has three pairings and one final exponentiation, where two checks have four and two. The second signature σ′
-// and its message H′ are multiplied by a secret random factor r, so that errors cannot cancel:
+// verifyFewVotes has one pairing for each vote and one more, and one final exponentiation, where each alone has two and one.
+// Every signature σ′ but the first, and its message H′, is multiplied by a secret random factor r, so that errors cannot cancel:
 //
-//	e(σ + rσ′, generator) = e(H, key) · e(rH′, key′)
-func verifyTwoVotes(one, other keyedVote) error {
+//	e(σ + Σ rσ′, generator) = e(H, key) · Π e(rH′, key′)
+func verifyFewVotes(votes []keyedVote) error {
 	if !blstcpu.CanRun {
-		return verifyApart(one, other)
+		return verifyApart(votes)
 	}
-	first, second := decodeVote(one.key, one.signature), decodeVote(other.key, other.signature)
-	if first == nil || second == nil {
-		return errBadVote
-	}
-	var factor [factorBits / 8]byte
-	rand.Read(factor[:])
 	var sum blst.P1
-	sum.FromAffine(second)
-	sum.MultAssign(factor[:], factorBits).AddAssign(first)
-	pairs, message, otherMessage := blst.PairingCtx(false, nil), hashToCurve(one.message, voteSuite), hashToCurve(other.message, voteSuite)
+	pairs := blst.PairingCtx(false, nil)
+	for i, vote := range votes {
+		decoded := decodeVote(vote.key, vote.signature)
+		if decoded == nil {
+			return errBadVote
+		}
+		var signature blst.P1
+		signature.FromAffine(decoded)
+		message := hashToCurve(vote.message, voteSuite)
+		if i > 0 {
+			var factor [factorBits / 8]byte
+			rand.Read(factor[:])
+			signature.MultAssign(factor[:], factorBits)
+			message.MultAssign(factor[:], factorBits)
+		}
+		sum.AddAssign(&signature)
+		blst.PairingRawAggregate(pairs, vote.key.fast, message.ToAffine())
+	}
 	blst.PairingRawAggregate(pairs, minusGenerator(), sum.ToAffine())
-	blst.PairingRawAggregate(pairs, one.key.fast, message.ToAffine())
-	blst.PairingRawAggregate(pairs, other.key.fast, otherMessage.MultAssign(factor[:], factorBits).ToAffine())
 	return checkProduct(pairs)
 }
 

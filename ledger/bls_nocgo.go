@@ -26,7 +26,7 @@ type keyPoint = plainKey
 
 var decodeKey, sumKeys, verifyVote = decodePlainKey, sumPlainKeys, plainVerifyVote
 
-func verifyTwoVotes(one, other keyedVote) error { return verifyApart(one, other) }
+func verifyFewVotes(votes []keyedVote) error { return verifyApart(votes) }
 
 func isPublicKey(key *keyPoint) bool { return !key.IsIdentity() }
 

@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"cmp"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -11,10 +11,21 @@ import (
 // VerifyAll checks many blocks' certificates as Anchor.Verify would, on every core. It does not say
 // which one is false.
 func (s *SignerSet) VerifyAll(chainID Hash, anchors []Anchor) error {
-	if len(anchors) <= 1+len(s.Signers)/4 { // too few to pay for a pairing for each signer
-		return s.verifyEach(chainID, anchors)
+	if len(anchors) > len(s.Signers) { // enough to pay for a pairing for each signer
+		return s.verifyTogether(chainID, anchors)
 	}
-	return s.verifyTogether(chainID, anchors)
+	const perLoop = 7 // blst has up to eight pairings share a Miller loop
+	groups := slices.Collect(slices.Chunk(anchors, perLoop))
+	return inParallel(len(groups), func(i int) error {
+		var sums []Votes
+		for _, a := range groups[i] {
+			if err := s.checkQuorum(a.Certificate.Signers); err != nil {
+				return err
+			}
+			sums = append(sums, Votes{Signing(a.Height, a.Hash), a.Certificate.Signers.Indexes(), a.Certificate.Signature})
+		}
+		return s.verifyFew(chainID, sums...)
+	})
 }
 
 func (s *SignerSet) verifyEach(chainID Hash, anchors []Anchor) error {
@@ -30,13 +41,19 @@ type Votes struct {
 
 // VerifyBoth is VerifyVotes for two sums, at about three quarters of the cost. It does not say which one is false.
 func (s *SignerSet) VerifyBoth(chainID Hash, one, other Votes) error {
-	key, err := s.keyOf(one.Signers)
-	otherKey, otherErr := s.keyOf(other.Signers)
-	if err = cmp.Or(err, otherErr); err != nil {
-		return err
+	return s.verifyFew(chainID, one, other)
+}
+
+func (s *SignerSet) verifyFew(chainID Hash, sums ...Votes) error {
+	keyed := make([]keyedVote, len(sums))
+	for i, sum := range sums {
+		key, err := s.keyOf(sum.Signers)
+		if err != nil {
+			return err
+		}
+		keyed[i] = keyedVote{key, sum.Statement.Message(chainID), sum.Signature}
 	}
-	return verifyTwoVotes(keyedVote{key, one.Statement.Message(chainID), one.Signature},
-		keyedVote{otherKey, other.Statement.Message(chainID), other.Signature})
+	return verifyFewVotes(keyed)
 }
 
 // A keyedVote has a key that is known to be in its group.
@@ -46,8 +63,13 @@ type keyedVote struct {
 	signature VoteSignature
 }
 
-func verifyApart(one, other keyedVote) error {
-	return cmp.Or(verifyVote(one.key, one.message, voteSuite, one.signature), verifyVote(other.key, other.message, voteSuite, other.signature))
+func verifyApart(votes []keyedVote) error {
+	for _, vote := range votes {
+		if err := verifyVote(vote.key, vote.message, voteSuite, vote.signature); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // inParallel calls work for 0 to n-1 on every core, until one fails.

@@ -34,7 +34,7 @@ func TestCertificatesPassTogetherOnlyIfEachPassesAlone(t *testing.T) {
 			a.Certificate.Signature = ledger.VoteSignature(outsider.Add(new(blst.P1Affine).Uncompress(a.Certificate.Signature[:])).Compress())
 		},
 	} {
-		for _, count := range []uint64{2, 9} {
+		for _, count := range []uint64{2, 5, 9} {
 			var anchors []ledger.Anchor
 			for height := range count {
 				anchors = append(anchors, certified(height, 0, 1, 2, 3))
