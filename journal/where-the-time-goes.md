@@ -252,3 +252,7 @@ The typical payment is as it was, and the tail is shorter by half a second or mo
 ## The fifth run: three loads for each region
 
 **The questions, written before the run.** The load now keeps its plan on one machine, and each region gets three. What do calm, the frozen 30%, the surge, a lost region, a partition and a cut of all power then cost on a6a32654, whose nodes have had no work on speed? And is 50 or 100 ms the better interval on the same machines? One machine is full at 30 signers, so it cannot say. A rehearsal on 22 small machines comes first.
+
+## The sixth run: packets of 1,500 bytes, and liars
+
+**The question, written before the run.** No run with quick blocks has had an ordinary network's packets, or liars on machines of their own. Does anything stall, crash or answer wrongly? One machine has neither real links nor cores to spare. The smallest network that can say has 30 signers, 5 producers, 10 gateways and 5 loads. Small packets limit these machines to a few hundred Mbit/s, so it carries 10,000 payments a second.

@@ -22,9 +22,10 @@ const (
 // DefaultSlack suits signers on several continents.
 const DefaultSlack = 2 * time.Second
 
-// The quick pace gives the shortest waits that signers on several continents can keep up.
+// The quick pace gives the shortest waits that signers on several continents can keep up. Half the interval saves the typical
+// payment 35 ms, and leaves slow signers no time to catch up in. See journal/one-choice-of-pace.md.
 const (
-	QuickInterval = 50 * time.Millisecond
+	QuickInterval = 100 * time.Millisecond
 	QuickSlack    = time.Second
 )
 

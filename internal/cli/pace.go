@@ -16,7 +16,7 @@ const slackUsage = "how long a block may be overdue before its producer is repla
 func bindPace(flags *pflag.FlagSet, interval, slack *time.Duration) {
 	flags.DurationVar(interval, "block-interval", *interval, fmt.Sprintf("the time between blocks, from %s to %s", ledger.MinBlockInterval, ledger.MaxBlockInterval))
 	flags.DurationVar(slack, "slack", *slack, slackUsage)
-	// This takes about 2 s off a payment's wait. It is off because 20 blocks a second cost signers processor time and history, with
+	// This takes about 2 s off a payment's wait. It is off because ten blocks a second cost signers processor time and history, with
 	// or without payments. Turn it on where people wait at a till. See journal/one-choice-of-pace.md.
 	usage := fmt.Sprintf("confirm in under a second: a block every %s and a slack of %s, unless you give either", ledger.QuickInterval, ledger.QuickSlack)
 	flags.BoolFunc("quick", usage, func(text string) error {

@@ -16,7 +16,7 @@ func TestQuickPicksWhateverOfThePaceIsNotGiven(t *testing.T) {
 		"":                               {2 * time.Second, ledger.DefaultSlack},
 		"--quick=false":                  {2 * time.Second, ledger.DefaultSlack},
 		"--quick":                        {ledger.QuickInterval, ledger.QuickSlack},
-		"--quick --block-interval 100ms": {100 * time.Millisecond, ledger.QuickSlack},
+		"--quick --block-interval 250ms": {250 * time.Millisecond, ledger.QuickSlack},
 		"--slack 3s --quick":             {ledger.QuickInterval, 3 * time.Second},
 	} {
 		flags, got := pflag.NewFlagSet("", pflag.ContinueOnError), [2]time.Duration{2 * time.Second, ledger.DefaultSlack}

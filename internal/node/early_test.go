@@ -16,7 +16,7 @@ import (
 func TestWhatTheProducerSendsTooEarlyIsHeardAgainOnceAndWithinBounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		genesis := ledgertest.NewSigners(0, 1).Genesis()
-		genesis.BlockIntervalMillis = uint64(ledger.QuickInterval.Milliseconds())
+		genesis.BlockIntervalMillis = uint64(ledger.MinBlockInterval.Milliseconds())
 		at := func(height uint64) *ledger.Tip {
 			tip := *genesis.Tip()
 			tip.Height = height

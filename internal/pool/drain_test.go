@@ -21,7 +21,7 @@ func withQuickBlocks(t *testing.T, test func(*rig)) {
 		next := *r.settings.Load()
 		next.SetPace(ledger.Pace{IntervalMillis: 50, SlackMillis: 1000})
 		r.settings.Store(&next)
-		r.interval, r.blockSize = ledger.QuickInterval, quickBlock
+		r.interval, r.blockSize = ledger.MinBlockInterval, quickBlock
 		test(r)
 	})
 }

@@ -15,7 +15,7 @@ import (
 
 func withTheWidestWindow(s *subject) {
 	genesis := s.signers.Genesis()
-	genesis.BlockIntervalMillis = uint64(ledger.QuickInterval.Milliseconds())
+	genesis.BlockIntervalMillis = uint64(ledger.MinBlockInterval.Milliseconds())
 	s.found(genesis)
 	require.EqualValues(s.t, ledger.MaxWindow, s.config.Tip.Window())
 }

@@ -1003,6 +1003,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A member could be added under rules that give no notice](members-with-no-notice.md)
 - [After two refoundings an old store vouched for newer nonces](old-store-vouched-after-two-refoundings.md)
 - [One slow read left a repeated payment pending](one-slow-read-left-a-payment-pending.md)
+- [A node that had heard of no block kept asking a proven liar for one](probes-went-to-proven-liars.md)
 - [A producer that had dropped queued transfers was never sent them again](queued-never-sent-again.md)
 - [Payments with refs filled a small disk](refs-fill-a-small-disk.md)
 - [The window of refs made a bucket's snapshots rare](refs-made-a-buckets-snapshots-rare.md)

@@ -33,7 +33,7 @@ func TestInSimulatedTimeHalfWorkingGatewaysMakeNoPaymentLate(t *testing.T) {
 		config := simulated(t, d, 1)
 		network := &config.Network
 		network.Gateways, network.Producers, network.BaseInterval = 3, 2, time.Second
-		network.BlockInterval, network.Slack = ledger.QuickInterval, ledger.QuickSlack
+		network.BlockInterval, network.Slack = ledger.MinBlockInterval, ledger.QuickSlack
 		config.Load.ShippedRetries, config.Load.Traffic.SingleShare, config.Window = true, 1, lasts
 		report := keepsThePromises(t, d, config)
 		require.Empty(t, report.Missed)

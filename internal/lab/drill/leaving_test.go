@@ -37,7 +37,7 @@ func stopInTurn(t *testing.T, baseInterval time.Duration, targets Targets) {
 				config := simulated(t, d, seed)
 				network := &config.Network
 				network.Regions, network.Producers, network.BaseInterval = true, 3, baseInterval
-				network.BlockInterval, network.Slack = ledger.QuickInterval, ledger.QuickSlack
+				network.BlockInterval, network.Slack = ledger.MinBlockInterval, ledger.QuickSlack
 				config.Window, config.Load.WarmUp = 1500*time.Millisecond, time.Second
 				report := keepsThePromises(t, d, config)
 				require.Empty(t, report.Missed)

@@ -12,18 +12,23 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
+// quickIntervals are the one that --quick picks, and the least, which has the fullest window.
+var quickIntervals = []time.Duration{ledger.QuickInterval, ledger.MinBlockInterval}
+
 func playQuickly(t *testing.T, d *Drill) {
-	for seed, last := seeds(t, d); seed <= last; seed++ {
-		t.Run(fmt.Sprintf("%s/%d", d.Name, seed), func(t *testing.T) {
-			devnettest.Simulate(t, func(t *testing.T) {
-				config := simulated(t, d, seed)
-				network := &config.Network
-				network.Regions, network.BaseInterval = true, 2*time.Second
-				network.BlockInterval, network.Slack = ledger.QuickInterval, ledger.QuickSlack
-				config.Window, config.Load.WarmUp = time.Second, time.Second
-				require.Empty(t, keepsThePromises(t, d, config).Missed)
+	for _, interval := range quickIntervals {
+		for seed, last := seeds(t, d); seed <= last; seed++ {
+			t.Run(fmt.Sprintf("%s/%s/%d", d.Name, interval, seed), func(t *testing.T) {
+				devnettest.Simulate(t, func(t *testing.T) {
+					config := simulated(t, d, seed)
+					network := &config.Network
+					network.Regions, network.BaseInterval = true, 2*time.Second
+					network.BlockInterval, network.Slack = interval, ledger.QuickSlack
+					config.Window, config.Load.WarmUp = time.Second, time.Second
+					require.Empty(t, keepsThePromises(t, d, config).Missed)
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -34,7 +39,7 @@ func TestInSimulatedTimeThePromisedFaultsAreBorneAmongQuickBlocks(t *testing.T) 
 	})
 	require.Len(t, drills, 4)
 	drills = append(drills, &Drill{Name: "long-partition", Weights: quarters, MinSigners: 4, Script: func(r *Run) {
-		r.Scene("two halves of a partition", Outage, func() { r.equivocateInPartition("0.5,0.5", int(30*time.Second/ledger.QuickInterval)) })
+		r.Scene("two halves of a partition", Outage, func() { r.equivocateInPartition("0.5,0.5", int(30*time.Second/ledger.MinBlockInterval)) })
 	}})
 	for _, d := range drills {
 		playQuickly(t, d)

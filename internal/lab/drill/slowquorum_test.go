@@ -35,7 +35,7 @@ func TestInSimulatedTimeASlowQuorumCostsTheProducerNoTurn(t *testing.T) {
 				config := simulated(t, d, 1)
 				network := &config.Network
 				network.Weights, network.Regions, network.BaseInterval = []uint64{1, 1, 1, 1}, true, 2*time.Second
-				network.BlockInterval, network.Slack = ledger.QuickInterval, ledger.QuickSlack
+				network.BlockInterval, network.Slack = ledger.MinBlockInterval, ledger.QuickSlack
 				config.Window, config.Load.Traffic.SingleShare = lasts, 1
 				require.Empty(t, keepsThePromises(t, d, config).Missed)
 			})

@@ -35,7 +35,7 @@ func TestInSimulatedTimeASignerThatThawsAmongQuickBlocksVotesAgainInSeconds(t *t
 	devnettest.Simulate(t, func(t *testing.T) {
 		config := simulated(t, d, 1)
 		network := &config.Network
-		network.Regions, network.Producers, network.BlockInterval, network.Slack = true, 1, ledger.QuickInterval, ledger.QuickSlack
+		network.Regions, network.Producers, network.BlockInterval, network.Slack = true, 1, ledger.MinBlockInterval, ledger.QuickSlack
 		config.Load.Traffic.Rate, config.Load.Traffic.SingleShare, config.Load.CheapSignatures, config.Window = 2000, 0.02, true, time.Second
 		network.Accounts, network.Gateways, network.BaseInterval = 10_000, 1, time.Second
 		require.Empty(t, keepsThePromises(t, d, config).Missed)

@@ -13,7 +13,7 @@ import (
 
 // newWindowScript has the quickest blocks, and trips over which about ten of them are in flight.
 func newWindowScript(t *testing.T, sets ...[]uint64) *script {
-	pace := ledger.Pace{IntervalMillis: uint32(ledger.QuickInterval.Milliseconds()), SlackMillis: uint32(ledger.QuickSlack.Milliseconds())}
+	pace := ledger.Pace{IntervalMillis: uint32(ledger.MinBlockInterval.Milliseconds()), SlackMillis: uint32(ledger.QuickSlack.Milliseconds())}
 	s := newScriptOf(t, &cast{interval: interval, paces: slices.Repeat([]ledger.Pace{pace}, len(sets))}, 1, sets...)
 	s.network.latency = 110 * time.Millisecond
 	s.blocksFlow(20)
@@ -60,7 +60,7 @@ func TestAProducerThatKeepsTheWindowFullGainsNoMoreThanTheHeadStart(t *testing.T
 	height := s.oracle.height()
 	s.runFor(span)
 	require.Nil(t, s.violation)
-	took := time.Duration(s.oracle.height()-height) * ledger.QuickInterval
+	took := time.Duration(s.oracle.height()-height) * ledger.MinBlockInterval
 	require.Greater(t, took, span+time.Second, "the producers did not hurry")
 	require.Less(t, took, span+ledger.MaxHeadStart)
 }
