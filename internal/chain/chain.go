@@ -86,8 +86,10 @@ type Config struct {
 	// BeforeTip, unless nil, is called while a new tip's head is being saved. No reader sees that tip until both are done.
 	// Open calls it too. Its error counts as a failed write.
 	BeforeTip func(height uint64) error
-	Log       *slog.Logger
-	Metrics   prometheus.Registerer // may be nil
+	// BeforeAccounts, unless nil, is called by Open before the slow part of its work, with a way to read the heads meanwhile.
+	BeforeAccounts func(preview func() *Chain)
+	Log            *slog.Logger
+	Metrics        prometheus.Registerer // may be nil
 }
 
 // A tipView is the chain at one height. Its fields never change, but later commits change the accounts that
@@ -172,6 +174,9 @@ func Open(config Config) (*Chain, error) {
 	}
 	if err := c.openHashes(); err != nil {
 		return nil, errors.Join(err, c.heads.Close(), c.bodies.Close())
+	}
+	if config.BeforeAccounts != nil {
+		config.BeforeAccounts(c.preview)
 	}
 	err = c.loadDropped()
 	if err == nil {

@@ -190,6 +190,9 @@ func (c *Chain) loadState(path string, at *ledger.Tip) (*accounts.State, error) 
 	if err != nil {
 		return nil, err
 	}
+	if files, isSnapshot := file.(*snapshotFiles); isSnapshot { // nodes may share a balances file
+		file = loadingReader{files}
+	}
 	return accounts.Load(file, at.Height, at.StateRoot)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/chain/store"
 )
 
 // A snapshot's pieces lie in two files. Two thirds of a piece are keys, which never change or move: so a new
@@ -136,6 +137,18 @@ func (f *snapshotFiles) ReadAt(into []byte, offset int64) (n int, err error) {
 		return n, io.EOF
 	}
 	return n, nil
+}
+
+// A loadingReader drops each piece from the page cache once it has been read, so that the next takes the same memory. A virtual
+// machine can take longer to touch memory that it has not used lately than to hash it.
+type loadingReader struct{ *snapshotFiles }
+
+func (r loadingReader) ReadAt(into []byte, offset int64) (int, error) {
+	n, err := r.snapshotFiles.ReadAt(into, offset)
+	index := uint32(offset / int64(accounts.PieceBytes))
+	_ = store.DropCache(r.keys, keysAt(index), int64(accounts.PieceKeyBytes)) // only speed depends on it
+	_ = store.DropCache(r.values, slotAt(index), int64(slotBytes))
+	return n, err
 }
 
 func (f *snapshotFiles) Close() error { return errors.Join(f.keys.Close(), f.values.Close()) }

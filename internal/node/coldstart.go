@@ -57,7 +57,7 @@ func (n *Node) Awaited() []ledger.Key {
 func (l *loop) noteAwaited(state tenure.State) {
 	if state.NoWitness {
 		l.votes.awaited.Store(new(l.machine.Missing()))
-	} else if before := l.votes.awaited.Swap(nil); before != nil && state.Phase == tenure.Wary && len(l.machine.Missing()) > 0 {
+	} else if before := l.votes.awaited.Swap(nil); before != nil && state.Phase == tenure.Wary && l.machine.GoesWithoutMissing() {
 		l.log.Warn("no longer waiting for members that may know of later blocks", "missing", l.nameMembers(l.machine.Missing()))
 	}
 }

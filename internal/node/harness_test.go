@@ -92,6 +92,7 @@ func newClusterWith(t testing.TB, amend func(*ledger.Genesis), weights ...uint64
 			Burn: 1, Source: c.baseChain.Source("all"), Log: slog.New(slog.DiscardHandler),
 		}}
 		h.config.Connect = func(handler peer.Handler) (peer.Network, error) { return c.plug(h.key(), handler), nil }
+		h.config.ConnectEarly = h.config.Connect
 		require.NoError(t, votes.Create(h.config.FS, h.config.VotesDir, h.key()))
 		t.Cleanup(func() { h.stop() })
 		return h

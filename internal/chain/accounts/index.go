@@ -97,7 +97,7 @@ func (x *index) extend(p *pages, end uint32) {
 // insert looks at a batch of slots before it claims any, so that their cache
 // misses overlap; compare-and-swap would wait for them one by one.
 func (x *index) insert(p *pages, from, end uint32) {
-	const batch = 32
+	const batch = 128
 	var slots [batch]int
 	var tags, seen [batch]uint32
 	for ; from < end; from += batch {

@@ -107,6 +107,8 @@ func (l *Log) tryWriteAgain(number uint64) error {
 	return err
 }
 
+func dropCache(file vfs.File) error { return DropCache(file, 0, 0) }
+
 var errDamagedCopy = errors.New("the copy is damaged")
 
 // checkCopy fails unless the copy has nothing but intact frames, and perhaps one that the old file's end cuts short.

@@ -5,11 +5,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// dropCache has the kernel forget the pages of a file that was just synced.
-func dropCache(file vfs.File) error {
+// DropCache has the kernel forget the saved pages of so many bytes of a file, or with 0 of all from the offset on.
+func DropCache(file vfs.File, offset, bytes int64) error {
 	fd := file.Fd()
 	if fd == vfs.InvalidFd {
 		return nil
 	}
-	return unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED)
+	return unix.Fadvise(int(fd), offset, bytes, unix.FADV_DONTNEED)
 }

@@ -4,4 +4,5 @@ package store
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-func dropCache(vfs.File) error { return nil }
+// DropCache does nothing here.
+func DropCache(vfs.File, int64, int64) error { return nil }

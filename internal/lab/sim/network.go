@@ -177,7 +177,7 @@ func (n *node) noticeLinks() {
 }
 
 func (w *world) canFetch(n, peer *node) bool {
-	return peer.up() && !peer.paused && n.links[peer.id] != 0 && w.passes(peer, n, bodies) &&
+	return peer.up() && !peer.paused && n.opening == nil && peer.opening == nil && n.links[peer.id] != 0 && w.passes(peer, n, bodies) &&
 		!w.plot.shuns(peer, n.id) && !w.dice.chance(w.network.weather.lossPercent)
 }
 
