@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/client/internal/once"
@@ -21,6 +22,13 @@ var ErrAllPaid = errors.New("every row has been paid already")
 // Co-signers sign it as they do an order, and then SubmitPayout sends it. If another transfer of the account's comes before its
 // first part, draft it again.
 func (w *Wallet) DraftPayout(ctx context.Context, payments []Payment) (*ledger.Payout, error) {
+	return w.DraftPayoutInTurn(ctx, payments, 0)
+}
+
+// DraftPayoutInTurn is DraftPayout for payments of which the first so many have refs that another machine could give to other terms, as
+// a file's numbered rows have. SubmitPayout sends none of those until this payout has paid the ones before it that have the same receiver.
+// So beyond the first part, a receiver's rows take a block each.
+func (w *Wallet) DraftPayoutInTurn(ctx context.Context, payments []Payment, inTurn int) (*ledger.Payout, error) {
 	orders := make([]*order, len(payments))
 	for i, p := range payments {
 		if first := payments[0]; p.Ref == "" || p.kind() != ledger.Pay || p.Fee != first.Fee || p.Expires != first.Expires || !p.EndsAt.Equal(first.EndsAt) || p.ValidUntil != first.ValidUntil || p.ValidFor != first.ValidFor {
@@ -48,7 +56,13 @@ func (w *Wallet) DraftPayout(ctx context.Context, payments []Payment) (*ledger.P
 	}
 	terms := w.completeOrder(payments[0], account.Nonce)
 	terms.Memo, terms.Since = nil, account.Height
-	return ledger.NewPayout(w.client.Genesis().ChainID(), w.key, w.policyFor(terms.Generation), terms, w.inParts(w.openersFirst(unpaid.rows)))
+	for _, paid := range unpaid.signed[:inTurn] {
+		if paid != nil {
+			inTurn--
+		}
+	}
+	steps := w.inSteps(unpaid.rows[:inTurn], unpaid.rows[inTurn:])
+	return ledger.NewPayout(w.client.Genesis().ChainID(), w.key, w.policyFor(terms.Generation), terms, steps...)
 }
 
 type unpaidRows struct {
@@ -91,53 +105,12 @@ func (w *Wallet) findUnpaid(ctx context.Context, orders []*order) (unpaid unpaid
 	return unpaid, account, nil
 }
 
-// SurelyOnePart is fewer rows than fill a part, whatever their memos.
-const SurelyOnePart = 400
-
-// openersFirst moves to the front each row that may open its receiver for a smaller one. Only a payout's first part is sure to be
-// confirmed before the others, and a small row that came too early would be skipped. The caller holds w.mu.
-func (w *Wallet) openersFirst(rows []ledger.Row) []ledger.Row {
-	rules, isAwaited := w.openingRules(), map[ledger.Key]bool{}
-	opens := func(row ledger.Row) bool { return rules.opensAnyone(Payment{To: row.To, Amount: row.Amount}) }
-	for i := 0; len(rows) > SurelyOnePart && i < len(rows); i++ {
-		if !opens(rows[i]) {
-			isAwaited[rows[i].To] = true
-		}
-	}
-	if len(isAwaited) == 0 {
-		return rows
-	}
-	var first, rest []ledger.Row
-	for _, row := range rows {
-		if isAwaited[row.To] && opens(row) {
-			first, isAwaited[row.To] = append(first, row), false
-		} else {
-			rest = append(rest, row)
-		}
-	}
-	return append(first, rest...)
-}
-
-// inParts cuts rows into as few bulk transfers as hold them. The caller holds w.mu.
-func (w *Wallet) inParts(rows []ledger.Row) (parts [][]ledger.Row) {
-	for len(rows) > 0 {
-		count, listed := 1, listedRowBytes+len(rows[0].Memo)
-		for ; count < min(len(rows), ledger.MaxBulkRows); count++ {
-			listed += listedRowBytes + len(rows[count].Memo)
-			if listed > mostListedBytes || ledger.BulkBlockBytes(2*ledger.MaxTransferBytes, count+1, listed) > w.settings.MaxBulkBlockBytes() {
-				break
-			}
-		}
-		parts, rows = append(parts, rows[:count]), rows[count:]
-	}
-	return parts
-}
-
 // SubmitPayout is Submit for a payout that has its signatures, and returns an outcome for each part. Calling it again is always safe.
 //
 // Once the first part is confirmed, the others are valid for as long as the window of refs has it, whatever else the account sends.
 // After that they stay Pending until they expire, and the gateways say that they have lapsed. A confirmed part may have skipped
-// some rows: see Transfer.SkippedRows. To pay whatever is left, draft the payout again.
+// some rows: see Transfer.SkippedRows. To pay whatever is left, draft the payout again. Rows that must come after a skipped one are not
+// sent: see ReasonOutOfTurn.
 //
 // Rather than have rows skipped for want of funds, it sends nothing more, and returns ErrInsufficientFunds with the outcomes so far.
 // So on a private network it must be able to read the account, or it fails with ErrNeedsPass.
@@ -147,24 +120,34 @@ func (c *Client) SubmitPayout(ctx context.Context, payout *ledger.Payout, option
 		return nil, err
 	}
 	outcomes, all := c.newOutcomes(parts)
-	if err := c.checkCovered(ctx, all); err != nil {
-		return outcomes, err
-	}
-	if followers := all[1:]; len(followers) > 0 {
-		led, err := c.Submit(ctx, parts[:1], Options{})
+	skipped := skippedReceivers{}
+	for from, to := 0, 0; ; from = to {
+		if to = endOfStep(parts, from); from > 0 && parts[from].BeginsStep(parts[from-1]) && skipped.hasOneOf(parts[from:to]) {
+			c.withhold(ctx, all[from:], ReasonOutOfTurn)
+			return outcomes, nil
+		} else if err := c.checkCovered(ctx, all[from:]); err != nil {
+			return outcomes, err
+		} else if to == len(parts) {
+			return c.Submit(ctx, parts, options)
+		}
+		sent, err := c.Submit(ctx, parts[from:to], Options{})
 		if err != nil {
 			return nil, err
 		}
-		if outcomes[0] = led[0]; !led[0].Paid() {
-			for _, o := range followers { // none can be confirmed without it
-				o.Status, o.Reason = led[0].Status, led[0].Reason
+		copy(outcomes[from:], sent)
+		switch unpaid := slices.IndexFunc(sent, func(o Outcome) bool { return !o.Paid() }); {
+		case unpaid < 0:
+			skipped.note(sent)
+			continue
+		case from > 0 && sent[unpaid].Status == Rejected:
+			c.withhold(ctx, all[to:], ReasonOutOfTurn)
+		default: // none can be confirmed without the lead, and none is sent before a step that is pending
+			for _, o := range all[to:] {
+				o.Status, o.Reason = sent[unpaid].Status, sent[unpaid].Reason
 			}
-			return outcomes, nil
-		} else if err := c.checkCovered(ctx, followers); err != nil {
-			return outcomes, err
 		}
+		return outcomes, nil
 	}
-	return c.Submit(ctx, parts, options)
 }
 
 // checkCovered fails if it is the turn of some parts of a payout, and their sender is proven to lack the funds for those that are left.
@@ -187,9 +170,13 @@ func (c *Client) checkCovered(ctx context.Context, parts []*Outcome) error {
 	}
 	spare := account.Balance - min(account.Balance, currency.Reserve)
 	for i := 0; cost > spare && first.Follows() && i < len(parts); i++ {
-		if found, err := c.Check(ctx, parts[i].Transfer); err != nil {
-			return nil //nolint:nilerr // likewise
-		} else if found.Paid() && found.Height <= account.Height {
+		found := *parts[i]
+		if !found.Paid() {
+			if found, err = c.Check(ctx, found.Transfer); err != nil {
+				return nil //nolint:nilerr // likewise
+			}
+		}
+		if found.Paid() && found.Height <= account.Height {
 			cost, *parts[i] = cost-costOf(parts[i].Transfer), found
 		}
 	}

@@ -93,6 +93,57 @@ func TestAPayoutGoesOnOnlyWhileTheBalanceCoversWhatIsLeft(t *testing.T) {
 	})
 }
 
+// Three receivers have 340 rows each, and more than the first part holds. Another machine takes a number of the first later step.
+func TestRowsInTurnAreSentOnlyAfterTheOnesBeforeThemWerePaid(t *testing.T) {
+	for _, isOvertaken := range []bool{false, true} {
+		withRefs(t, func(r *rig) {
+			r.SetSettings(func(s *ledger.Settings) { s.SetRefWindow(ledger.RefWindow{}) })
+			c, clerk := r.clerk()
+			payments := wages(0, 1020)
+			for i := range payments {
+				payments[i].To = dev(uint64(1 + i%3))
+			}
+			payout := must(clerk.DraftPayoutInTurn(r.minute(), payments, 1000))
+			require.NoError(r, payout.Sign(ledger.DevKey(0)))
+			parts, places := must(payout.Finish()), map[ledger.Ref]int{}
+			for i, p := range payments {
+				places[ledger.NamedRef(dev(0), p.Ref)] = i
+			}
+			last, firstOfStep := map[ledger.Key]int{}, map[int]int{}
+			for n, part := range parts {
+				require.True(r, n == 0 || part.BeginsStep(parts[n-1]))
+				isInStep := map[ledger.Key]bool{}
+				for i, row := range part.Rows() {
+					if place := places[row.Ref]; place < 1000 {
+						require.False(r, n > 0 && isInStep[row.To], "a step has two rows for one receiver")
+						require.GreaterOrEqual(r, place, last[row.To])
+						if isInStep[row.To], last[row.To] = true, place; i == 0 {
+							firstOfStep[n] = place
+						}
+					}
+				}
+			}
+			if !isOvertaken {
+				require.NotContains(r, r.submitPayout(c, payout), client.Pending)
+				require.Equal(r, len(payments), r.kinds()[ledger.Pay])
+				return
+			}
+			r.submit(c, parts[0])
+			rival := payments[firstOfStep[2]]
+			rival.Amount++
+			r.pays(r.wallet(r.honest), rival)
+			for range 2 {
+				outcomes := must(c.SubmitPayout(r.minute(), payout, client.Options{}))
+				require.Equal(r, []int{0}, outcomes[2].Transfer.SkippedRows())
+				for _, o := range outcomes[3:] {
+					require.Equal(r, []string{string(client.Pending), client.ReasonOutOfTurn}, []string{string(o.Status), o.Reason})
+				}
+				require.Equal(r, 3, r.kinds()[ledger.Bulk])
+			}
+		})
+	}
+}
+
 // denyingIDs plays a gateway that finds a transfer only by its ref.
 func denyingIDs(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
 	if request.Method == http.MethodPost {

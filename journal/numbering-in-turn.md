@@ -22,7 +22,7 @@ A hash also paid twice beside the last release, for every file. In turn changes 
 
 1,000 rows for one receiver would take 1,000 blocks, or 33 minutes. But the first part of an order for co-signers needs the account's exact nonce, which makes it a compare-and-set: it is confirmed only if the account has sent nothing since the book was read. So more than three rows go together in such a part. If another machine takes the nonce, one round goes singly, so that a busy account still makes progress.
 
-Two ideas failed on paper. Several such transfers cannot go in one block, since another machine's bulk transfer of the same length could take the first one's nonces. And a later part of an order can be overtaken, so a draft puts such rows in its first part, and refuses them if they do not fit.
+Two ideas failed on paper. Several such transfers cannot go in one block, since another machine's bulk transfer of the same length could take the first one's nonces. And a later part of an order can be overtaken, so a draft puts such rows in its first part if they fit.
 
 ## The cost
 
@@ -34,7 +34,7 @@ On a devnet with 2 s blocks, one run each:
 | 1,000 | 2.0 s | 4.1 s |
 | 5,000 | 1.9 s | 12.0 s |
 
-A draft that e266838b wrote may now be refused: one with over about 900 rows that have no refs and share receivers (rows-8). Drafting only a part of the file would leave rows unpaid behind an exit status of 0. Putting just each receiver's first row in the first part would need other machines to know that an order is unfinished, and still not hold a payroll of 3,000 people with two rows each. So such a file needs a `ref` column.
+At first a draft with over about 900 such rows was refused. It now goes [in steps](bugs/bug-e266838b-rows-8.md).
 
 For 200,000 receivers with a row each, on four cores that the devnet shared, three runs took 5.1, 4.8 and 3.6 s before, and 5.7, 4.1 and 5.7 s now. The first version read the whole book to run a paid file again, which took 5.0 and 6.7 s against 3.7 and 3.2 s. A finished file now leaves a mark, and takes 3.1 to 4.9 s against 3.4 to 3.8 s.
 

@@ -12,7 +12,10 @@ import (
 	"slices"
 )
 
-const payoutDomain = "quillway/payout/v1"
+const (
+	payoutDomain = "quillway/payout/v1"
+	stepDomain   = "quillway/step/v1"
+)
 
 // A Payout is a list of payments that is collecting its signatures, as an Order is for one. Its parts are bulk transfers, of which the
 // first leads and the others follow. So it does not lapse while it waits for signatures, and any transfer of the account's that comes
@@ -21,14 +24,25 @@ type Payout struct{ parts []*Order }
 
 // NewPayout begins a payout. The terms give the claim, the fee of each row, the expiry and the generation. The
 // policy is as for an Order. Each row needs a named ref that none of the account's transfers below the claim's nonce has used.
-func NewPayout(chainID Hash, from Key, policy Policy, terms Payment, parts [][]Row) (*Payout, error) {
+//
+// The parts may come in several steps, each of which is to be sent only once the one before is confirmed: see BeginsStep.
+func NewPayout(chainID Hash, from Key, policy Policy, terms Payment, steps ...[][]Row) (*Payout, error) {
+	var parts [][]Row
+	beginsStep := map[int]bool{}
+	for i, step := range steps {
+		beginsStep[len(parts)], parts = i > 0, append(parts, step...)
+	}
 	if len(parts) > 1 && terms.Since == 0 {
 		return nil, errors.New("a payout of several parts needs a claim that names a block, so the network must have signed one")
 	}
 	bulks, bodies := make([]Payment, len(parts)), make([]Transfer, len(parts))
 	for i, rows := range parts {
 		var err error
-		terms.Ref = NewUnnamedRef()
+		if beginsStep[i] {
+			terms.Ref = stepRef(terms.Ref)
+		} else {
+			terms.Ref = NewUnnamedRef()
+		}
 		if bulks[i], err = terms.InBulk(chainID, from, rows); err != nil {
 			return nil, err
 		}
@@ -47,6 +61,16 @@ func NewPayout(chainID Hash, from Key, policy Policy, terms Payment, parts [][]R
 		x.parts = append(x.parts, part)
 	}
 	return x, x.check()
+}
+
+// BeginsStep reports whether a part of a payout must wait for all those before it, of which previous is the last. The ledger does not
+// see to that, so whoever sends the parts must. The mark is in the part's ref, which is signed and which every co-signer's program keeps.
+func (t Transfer) BeginsStep(previous Transfer) bool { return t.Ref() == stepRef(previous.Ref()) }
+
+func stepRef(previous Ref) Ref {
+	sum := sha256.Sum256(append([]byte(stepDomain), previous[:]...))
+	sum[0] &^= namedBit
+	return Ref(sum[:])
 }
 
 // saltOf covers all else that is signed of a payout's parts. So a lead that co-signers approve opens the way for no part of another payout.

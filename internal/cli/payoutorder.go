@@ -64,11 +64,11 @@ func (r *payoutRun) draft(ctx context.Context, cmd *cobra.Command) error {
 	} else if err != nil {
 		return err
 	}
-	return showOrder(cmd, r.flags.asJSON, payoutOrder{order}, currenciesOf(ctx, r.client), fmt.Sprintf("\nNothing has been sent. Give %s to the co-signers, for `quillway order sign`.\n", file))
+	return showOrder(cmd, r.flags.asJSON, payoutOrder{order}, currenciesOf(ctx, r.client),
+		describeSteps(order.Preview())+fmt.Sprintf("\nNothing has been sent. Give %s to the co-signers, for `quillway order sign`.\n", file))
 }
 
-// draftInTurn drafts some rows, and puts those whose order matters in the first part. That part needs the account's exact nonce, so no
-// other machine's row can come between the reading of the book and them. Any later part could be overtaken.
+// draftInTurn drafts some rows, of which others must be paid in their order. An order of one part is paid whole, so it keeps the file's.
 func (r *payoutRun) draftInTurn(ctx context.Context, all, inTurn []int) (*ledger.Payout, error) {
 	order, err := r.draftRows(ctx, all)
 	if err != nil || len(inTurn) == 0 || len(order.Preview()) == 1 {
@@ -78,19 +78,23 @@ func (r *payoutRun) draftInTurn(ctx context.Context, all, inTurn []int) (*ledger
 	for _, i := range inTurn {
 		isInTurn[i] = true
 	}
-	order, err = r.draftRows(ctx, slices.Concat(inTurn, slices.DeleteFunc(all, func(i int) bool { return isInTurn[i] })))
-	if err != nil {
-		return nil, err
+	places := slices.Concat(inTurn, slices.DeleteFunc(all, func(i int) bool { return isInTurn[i] }))
+	order, err = r.DraftPayoutInTurn(ctx, r.payments(places), len(inTurn))
+	return order, withFrozenLines(err, r.read.Rows, places)
+}
+
+// describeSteps tells of an order that takes many blocks to send.
+func describeSteps(parts []ledger.Transfer) string {
+	steps := 1
+	for i := 1; i < len(parts); i++ {
+		if parts[i].BeginsStep(parts[i-1]) {
+			steps++
+		}
 	}
-	isFirst := map[ledger.Ref]bool{}
-	for _, row := range order.Preview()[0].Rows() {
-		isFirst[row.Ref] = true
+	if steps <= mostRoundsSingly {
+		return ""
 	}
-	if n := slices.IndexFunc(inTurn, func(i int) bool { return !isFirst[ledger.NamedRef(r.Key(), r.read.Rows[i].Ref)] }); n >= 0 {
-		return nil, atLine(r.read.Rows[inTurn[n]].Line, fmt.Errorf("%d unpaid rows have no ref, and share a receiver with a different row. An order can hold at most %d such rows, "+
-			"since another machine could number them otherwise. No order was written. Give each unpaid row a ref, in a column named ref", len(inTurn), len(isFirst)))
-	}
-	return order, nil
+	return fmt.Sprintf("\nIt takes %d blocks to send, since a receiver's different rows that have no ref are paid in turn. With a column named ref it would take 2.\n", steps)
 }
 
 func showPayout(cmd *cobra.Command, asJSON bool, order payoutOrder, known currencies, last string) error {
@@ -227,6 +231,8 @@ func submitPayout(ctx context.Context, cmd *cobra.Command, c *client.Client, ord
 	switch {
 	case stopped != nil:
 		return exitError{fmt.Errorf("%w; run this again once that is mended", stopped), exitUndecided}
+	case reasons[client.Pending] == client.ReasonOutOfTurn:
+		return exitError{fmt.Errorf("the pending rows are not sent, since they come after a row for the same receiver that this order did not pay; %s", draftAgain), exitUndecided}
 	case report.Pending > 0:
 		return exitError{fmt.Errorf("some rows are pending (%s); run this again, or if they have lapsed or the fee has risen, %s", reasons[client.Pending], draftAgain), exitUndecided}
 	case report.Rejected > 0:

@@ -14,7 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/tools/payout"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -143,6 +145,52 @@ func TestTwoPeopleApproveOnePayoutOffline(t *testing.T) {
 	t.Log(s.quillway(0, withKeys))
 	require.EqualValues(t, 8*rows+51, funded.Balance-s.account("firm").Balance, "each row was paid once, with its fee")
 	s.quillway(0, "audit --dir devnet")
+}
+
+// Each of 30 people has 36 different rows. Another machine has the file upside down, so the order's last rows have its first numbers.
+func TestALargeOrderOfUnequalRowsWithNoRefsPaysEachOnce(t *testing.T) {
+	t.Parallel()
+	s := withMoney(t, func(o *devnet.Options) { o.BlockInterval = 500 * time.Millisecond })
+	var rows []string
+	for i := range 1080 {
+		rows = append(rows, fmt.Sprintf("%s,0.07,item %d\n", ledger.KeyOf(ledger.DevKey(uint64(30+i%30))).Address(), i))
+	}
+	s.write("may.csv", "to,amount,memo\n"+strings.Join(rows, ""))
+	funded := s.account("dev:22")
+	const draft = "send --csv may.csv --ref may --from dev:22 --order "
+	require.Contains(t, s.quillway(0, draft+"may.order"), "blocks to send")
+	s.expect(0, s.command(t.Context(), "sh", "-c", "echo yes | quillway order sign may.order --key dev:22 --out signed"))
+
+	signed, err := os.ReadFile(filepath.Join(s.dir, "signed"))
+	require.NoError(t, err)
+	var order ledger.Payout
+	require.NoError(t, json.Unmarshal(signed, &order))
+	parts, err := order.Finish()
+	require.NoError(t, err)
+	c := s.connect()
+	led, err := c.Submit(t.Context(), parts[:1], client.Options{})
+	require.NoError(t, err)
+	require.True(t, led[0].Paid())
+
+	// It pays the first person's last row, under the lowest number that is free.
+	first, number := ledger.KeyOf(ledger.DevKey(30)), 1
+	for _, row := range parts[0].Rows() {
+		if row.To == first {
+			number++
+		}
+	}
+	rival := client.Payment{Ref: payout.NumberedRef("may", first, number), To: first, Amount: 7, Memo: []byte("item 1050")}
+	paid, err := c.NewWallet(ledger.DevKey(22), nil).Send(t.Context(), rival, client.Options{})
+	require.NoError(t, err)
+	require.True(t, paid.Paid())
+	require.Contains(t, s.quillway(exitUndecided, "order submit signed"), "with a new --order")
+
+	s.quillway(0, draft+"rest.order")
+	s.expect(0, s.command(t.Context(), "sh", "-c", "echo yes | quillway order sign rest.order --key dev:22 --out rest"))
+	s.quillway(0, "order submit rest")
+	s.quillway(exitUndecided, "order submit signed")
+	require.Contains(t, s.quillway(0, draft+"last.order"), "Every row is paid already")
+	require.EqualValues(t, 8*len(rows)+1, funded.Balance-s.account("dev:22").Balance, "each row was paid once, and one was skipped")
 }
 
 func TestAnApprovedPayoutWaitsOutAFreeze(t *testing.T) {

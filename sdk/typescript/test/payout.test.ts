@@ -88,6 +88,24 @@ describe("a payout", { concurrency: true }, () => {
     assert.equal((await client.account(address)).balance, 100n);
   });
 
+  it("sends no step of the command line's after one that skipped a row for its receiver", async () => {
+    const [key, csv, file] = [PrivateKey.dev(48), join(devnet.dir, "june.csv"), join(devnet.dir, "june")];
+    const people = Array.from({ length: 40 }, (_, i) => PrivateKey.dev(50 + i).address);
+    const rows = Array.from({ length: 1120 }, (_, i) => `${people[i % 40]},0.02,${i}\n`);
+    writeFileSync(csv, `to,amount,memo\n${rows.join("")}`);
+    await quillway("send", "--csv", csv, "--ref", "june", "--from", "dev:48", "--order", file);
+    const payout = await Payout.parse(readFileSync(file, "utf8")).sign(key);
+    const [lead, ...later] = payout.transfers();
+    await client.submit([lead!]);
+    const { to } = payout.rows()[lead!.listing!.rows.length + later[0]!.listing!.rows.length]!;
+    const before = payout.rows().slice(0, lead!.listing!.rows.length + later[0]!.listing!.rows.length);
+    const ref = `june/${to}/${before.filter((row) => row.to === to).length + 1}`;
+    await client.wallet(key).send({ ref, to, amount: 3n });
+    const withheld = later.slice(2).map(() => "pending");
+    assert.ok(withheld.length > 0);
+    assert.equal(await statuses(payout), ["confirmed", "confirmed", "confirmed", ...withheld].join());
+  });
+
   it("is not begun unless the balance covers it", async () => {
     const { policy, address, approve, fund } = await treasury(46, 130n);
     const payout = (await client.payout({ policy, payments: wages(10) }))!;

@@ -1,7 +1,8 @@
 // Drafting and sending a payout whose keys are elsewhere.
 
 import { LISTED_ROW_BYTES, Listing, MAX_BULK_ROWS } from "../bulk.js";
-import { concat, demand, InvalidError, toHex } from "../codec.js";
+import { concat, demand, fromHex, InvalidError, toHex } from "../codec.js";
+import { inWaves } from "../deadline.js";
 import { NeedsPassError } from "../errors.js";
 import { endsBy } from "../expiry.js";
 import { onlyFields } from "../fields.js";
@@ -13,7 +14,7 @@ import { addressed, checkNew, checkRefs, NoRefsError, type Payment, wasSignedAs 
 import { asParts, Payout } from "../payout.js";
 import { currencyOf, isMarked, type Policy } from "../policy.js";
 import type { Prover } from "../prover.js";
-import { newUnnamedRef } from "../ref.js";
+import { hashedRef, newUnnamedRef } from "../ref.js";
 import { check } from "../rejection.js";
 import { currencyIn } from "../settings.js";
 import { MemoryStore, type Store } from "../store.js";
@@ -128,27 +129,55 @@ export async function draftPayout(
   return Payout.ofUnsigned(chainId, asParts(chainId, bulks));
 }
 
+const OUT_OF_TURN =
+  "an earlier row for one of its receivers was not paid by this order, so its rows' numbers may be another machine's";
+
+/** Whether a part must wait for all those before it. The ledger does not see to that, so whoever sends the parts must. */
+const beginsStep = (parts: Transfer[], place: number) =>
+  place > 0 && parts[place]!.ref === hashedRef("step", fromHex(parts[place - 1]!.ref!));
+
 export async function submitPayout(
   prover: Prover,
   parts: Transfer[],
   options: SendOptions,
   signal: AbortSignal,
 ): Promise<Outcome[]> {
-  await checkCovered(prover, parts, signal);
-  const followers = parts.slice(1);
-  if (followers.length > 0) {
-    const led = (await pursue(prover, parts.slice(0, 1), {}, signal))[0]!;
-    const { status, reason } = led; // none can be confirmed without it
-    if (!reached(status)) return [led, ...followers.map((part) => ({ ...prover.newOutcome(part), status, reason }))];
-    await checkCovered(prover, followers, signal);
+  const outcomes = parts.map((part) => prover.newOutcome(part));
+  /** The receivers of the rows that have been skipped. */
+  const skipped = new Set<string>();
+  const paysSkipped = ({ listing }: Transfer) => listing!.rows.some(({ toKey }) => skipped.has(toHex(toKey)));
+  const withholdFrom = async (first: number) => {
+    await inWaves([...parts.keys()].slice(first), signal, async (i, signal) => {
+      const found = await check(prover, parts[i]!, false, signal).catch(() => undefined); // it may have expired, or been sent
+      outcomes[i] = found && found.status !== "pending" ? found : { ...outcomes[i]!, reason: OUT_OF_TURN };
+    });
+    return outcomes;
+  };
+  const paidAt = new Map<Transfer, number>();
+  for (let [from, to] = [0, 1]; ; from = to++) {
+    while (from > 0 && to < parts.length && !beginsStep(parts, to)) to++;
+    const step = parts.slice(from, to);
+    if (beginsStep(parts, from) && step.some(paysSkipped)) return withholdFrom(from);
+    await checkCovered(prover, parts.slice(from), paidAt, signal);
+    if (to === parts.length) return pursue(prover, parts, options, signal);
+    const sent = await pursue(prover, step, {}, signal);
+    outcomes.splice(from, sent.length, ...sent);
+    const unpaid = sent.find(({ status }) => !reached(status));
+    if (from > 0 && unpaid?.status === "rejected") return withholdFrom(to);
+    // None can be confirmed without the lead, and none is sent before a step that is pending.
+    if (unpaid) return outcomes.map((o, i) => (i < to ? o : { ...o, status: unpaid.status, reason: unpaid.reason }));
+    for (const { listing } of sent.map(({ transfer }) => transfer))
+      for (const [i, { toKey }] of listing!.rows.entries()) if (!listing!.isPaid(i)) skipped.add(toHex(toKey));
   }
-  return pursue(prover, parts, options, signal);
 }
 
 const costOf = ({ listing, fee }: Transfer) => listing!.rows.reduce((sum, { amount }) => sum + amount, fee);
 
-/** Throws if it is the turn of some parts of a payout, and their sender is proven to lack the funds for those that are left. */
-async function checkCovered(prover: Prover, parts: Transfer[], signal: AbortSignal): Promise<void> {
+/**
+ * Throws if it is the turn of some parts of a payout, and their sender is proven to lack the funds for those that are left.
+ * `paidAt` keeps the heights of those that an earlier call is found to have paid.
+ */
+async function checkCovered(prover: Prover, parts: Transfer[], paidAt: Map<Transfer, number>, signal: AbortSignal) {
   const [first, leads] = [parts[0]!, parts[0]!.since === 0];
   const read = prover.accountAndSettings(first.from, prover.genesis.settings, "absent", signal);
   const { account, settings } =
@@ -160,9 +189,13 @@ async function checkCovered(prover: Prover, parts: Transfer[], signal: AbortSign
   const spare = account.balance > currency.reserve ? account.balance - currency.reserve : 0n;
   let cost = parts.reduce((sum, part) => sum + costOf(part), 0n);
   for (let i = 0; cost > spare && !leads && i < parts.length; i++) {
-    const found = await check(prover, parts[i]!, false, signal).catch(() => undefined); // an earlier call may have paid it
-    if (!found) return;
-    if (reached(found.status) && found.height! <= account.height) cost -= costOf(parts[i]!);
+    const part = parts[i]!;
+    if (!paidAt.has(part)) {
+      const found = await check(prover, part, false, signal).catch(() => undefined);
+      if (!found) return;
+      if (reached(found.status)) paidAt.set(part, found.height!);
+    }
+    if ((paidAt.get(part) ?? Infinity) <= account.height) cost -= costOf(part);
   }
   if (cost > spare)
     throw new InsufficientFundsError(
