@@ -29,6 +29,7 @@ type admission struct {
 	orders []*order
 	// wanted has the payment of each order, or nil for one that is only to be closed.
 	wanted []*Payment
+	claims []uint64 // as in Options
 }
 
 // newAdmission reads the old store, and asks no gateway.
@@ -218,7 +219,7 @@ func (a *admission) accept(ctx context.Context, account Account, c *checked, rem
 		a.markOld(c)
 		a.deferToFirstHolds(c)
 		cost, err := a.checkTerms(c.payments, c.exempt)
-		if err := cmp.Or(err, a.checkFreeFunds(cost, account)); err != nil {
+		if err := cmp.Or(err, a.checkFreeFunds(cost, a.claims, account)); err != nil {
 			return err
 		}
 		a.setDependentsApart(c.payments)

@@ -12,10 +12,16 @@ func (fundsInUseError) Unwrap() error { return ErrFundsInUse }
 
 // checkFreeFunds refuses new payments that a proven account does not cover beside the open orders. An open order that the
 // account no longer covers, as when another wallet has spent its funds, holds none. Nor does one that no call will sign again,
-// if its transfer has lapsed. The caller holds w.mu.
-func (w *Wallet) checkFreeFunds(cost uint64, account Account) error {
+// if its transfer has lapsed, nor a claim that the account does not cover. The caller holds w.mu.
+func (w *Wallet) checkFreeFunds(cost uint64, claims []uint64, account Account) error {
 	spare, held := account.Balance-min(account.Balance, w.reserve()), w.orders.owed
-	if cost > spare-min(spare, held) {
+	unclaimed := spare
+	for _, amount := range claims {
+		if fee := w.currency.MinFee; amount <= spare && fee <= spare-amount {
+			unclaimed -= min(unclaimed, amount+fee)
+		}
+	}
+	if cost > unclaimed-min(unclaimed, held) {
 		view := w.view()
 		for _, o := range w.orders.byRef {
 			if o.calls == 0 && o.HasLapsed(view) || o.cost > max(spare, w.spare()) { // a newer proof may have admitted it
@@ -23,7 +29,7 @@ func (w *Wallet) checkFreeFunds(cost uint64, account Account) error {
 			}
 		}
 	}
-	err := w.checkFunds(cost, spare-min(spare, held))
+	err := w.checkFunds(cost, unclaimed-min(unclaimed, held))
 	if err != nil && cost <= spare {
 		return fundsInUseError{err}
 	}

@@ -70,6 +70,7 @@ func (w *Wallet) carryOut(ctx context.Context, options Options, newOrders func()
 		if a, err = w.newAdmission(newOrders()); err != nil {
 			return nil, err
 		}
+		a.claims = options.Claims
 		err = a.admit(ctx)
 	}
 	if err != nil && !a.endsPending(ctx, err) {

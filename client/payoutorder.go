@@ -121,8 +121,9 @@ func (c *Client) SubmitPayout(ctx context.Context, payout *ledger.Payout, option
 	}
 	outcomes, all := c.newOutcomes(parts)
 	skipped := skippedReceivers{}
-	for from, to := 0, 0; ; from = to {
-		if to = endOfStep(parts, from); from > 0 && parts[from].BeginsStep(parts[from-1]) && skipped.hasOneOf(parts[from:to]) {
+	for from := 0; ; from = endOfStep(parts, from) {
+		to := endOfStep(parts, from)
+		if from > 0 && parts[from].BeginsStep(parts[from-1]) && skipped.hasOneOf(parts[from:to]) {
 			c.withhold(ctx, all[from:], ReasonOutOfTurn)
 			return outcomes, nil
 		} else if err := c.checkCovered(ctx, all[from:]); err != nil {

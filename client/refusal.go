@@ -28,7 +28,7 @@ func (w *Wallet) CheckCloses(ctx context.Context, count int) error {
 	if err == nil {
 		account := w.account
 		account.Balance += w.reserve() // which a close may spend
-		err = w.checkFreeFunds(fee*uint64(count), account)
+		err = w.checkFreeFunds(fee*uint64(count), nil, account)
 	}
 	if err != nil {
 		return fmt.Errorf("no ref can be closed now: %w", err)

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // openOrders are those that a payer has read, and not decided. Of one that is set aside it keeps only the ref, so any number of
@@ -19,6 +21,13 @@ type openOrders struct {
 	fresh map[string]int64 // their positions
 	aside map[string]asideOrder
 	turns []string // those that are set aside and not being tried, the next first
+	// claims are of the orders that the queue has held back, until the wallet has signed them. Or a later order could take their funds.
+	claims map[string]claim
+}
+
+type claim struct {
+	position int64
+	amount   uint64
 }
 
 type asideOrder struct {
@@ -28,7 +37,7 @@ type asideOrder struct {
 }
 
 func newOpenOrders() *openOrders {
-	return &openOrders{fresh: map[string]int64{}, aside: map[string]asideOrder{}}
+	return &openOrders{fresh: map[string]int64{}, aside: map[string]asideOrder{}, claims: map[string]claim{}}
 }
 
 func (o *openOrders) room() int {
@@ -56,7 +65,52 @@ func (o *openOrders) forget(refs []string) {
 	for _, ref := range refs {
 		delete(o.fresh, ref)
 		delete(o.aside, ref)
+		delete(o.claims, ref)
 	}
+}
+
+// noteClaims takes the pending rows that follow a position. An order among those that it lacks has been decided by another replica.
+func (o *openOrders) noteClaims(after int64, rows []placedOrder, areAll bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	maps.DeleteFunc(o.claims, func(_ string, c claim) bool {
+		i, isThere := slices.BinarySearchFunc(rows, c.position, func(row placedOrder, position int64) int { return cmp.Compare(row.position, position) })
+		return c.position > after && !isThere && (areAll || i < len(rows))
+	})
+	for _, row := range rows {
+		if row.Status != client.Pending && row.unreadable == nil && o.fresh[row.Ref] == 0 {
+			o.claims[row.Ref] = claim{row.position, row.Amount}
+		}
+	}
+}
+
+func (o *openOrders) dropClaims(orders []Order) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, order := range orders {
+		delete(o.claims, order.Ref)
+	}
+}
+
+// claimsBefore returns the amounts that a batch must leave for earlier orders. A freeze is urgent, and leaves none.
+func (o *openOrders) claimsBefore(batch []Order) (amounts []uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.claims) == 0 {
+		return nil
+	}
+	last, isOwn := int64(0), map[string]bool{}
+	for _, order := range batch {
+		if isOwn[order.Ref] = true; order.Kind != ledger.Freeze {
+			last = max(last, o.fresh[order.Ref], o.aside[order.Ref].position)
+		}
+	}
+	for ref, c := range o.claims {
+		if c.position < last && !isOwn[ref] {
+			amounts = append(amounts, c.amount)
+		}
+	}
+	return amounts
 }
 
 // setAside returns since when the order has waited only for others, if it does.

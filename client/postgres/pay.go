@@ -39,6 +39,7 @@ var (
 // another takes over within 4 s. It calls newWallet each time that it starts afresh.
 //
 // An order waits for the earlier freezes, unfreezes, admissions and rekeys of its receiver. If such a rekey is rejected, so is the order.
+// While it waits, later orders leave its funds alone.
 //
 // If the wallet's signer fails with client.ErrNotAllowed, the order is rejected, once the signer has signed a close of its ref.
 // After any other failure it stays pending, and is tried again while later orders go on.
@@ -94,9 +95,11 @@ func (p *payer) run() error {
 			last, scannedAt = placedOrder{}, time.Now()
 		}
 		var rows []placedOrder
-		args := p.inTerm(last.position, []byte(last.Ref), p.orders.room())
-		err := p.account.readRows(p.ctx, "quillway_pending($1, $2, $3, $4, $5, $6, $7)", args, func(o placedOrder) { rows, last = append(rows, o), o })
+		after, room := last.position, p.orders.room()
+		args := p.inTerm(after, []byte(last.Ref), room)
+		err := p.account.readRows(p.ctx, "quillway_queue($1, $2, $3, $4, $5, $6, $7, true)", args, func(o placedOrder) { rows, last = append(rows, o), o })
 		if more = len(rows) == maxBatch; p.fail(err) == nil {
+			p.orders.noteClaims(after, rows, len(rows) < room)
 			size = p.startAll(p.payable(p.orders.add(rows)), size, func() {})
 		}
 	}
@@ -205,7 +208,8 @@ func (p *payer) send(orders []Order, judged func()) ([]client.Outcome, error) {
 			return nil, err
 		}
 	}
-	return p.wallet.SendAll(ctx, paymentsOf(orders), client.Options{Singly: true, Signed: func() {
+	return p.wallet.SendAll(ctx, paymentsOf(orders), client.Options{Singly: true, Claims: p.orders.claimsBefore(orders), Signed: func() {
+		p.orders.dropClaims(orders) // the wallet counts them now
 		judged()
 		time.AfterFunc(waitTogether, cancel)
 	}})

@@ -486,9 +486,10 @@ $$;
 -- Gives the orders after the last that the term has read. It fails if that one is lost, since new orders may then come before it.
 --
 -- The ledger takes transfers with refs in any order. So an order is held back while an earlier freeze, unfreeze, admission or rekey
--- of its receiver, or of its payee, is pending; but a freeze is urgent, and waits for no rekey. If its time has passed it is given with
--- the status 'overdue', only to be closed. The + 0 keeps the planner from reading all earlier orders.
-CREATE OR REPLACE FUNCTION quillway_pending(the_key bytea, the_term text, was_saved bigint, was_decided bigint, after bigint, after_ref bytea, most integer)
+-- of its receiver, or of its payee, is pending; but a freeze is urgent, and waits for no rekey. Such an order has the status 'held', and
+-- is given only if that is asked for, or if its time has passed. The + 0 keeps the planner from reading all earlier orders.
+CREATE OR REPLACE FUNCTION quillway_queue(the_key bytea, the_term text, was_saved bigint, was_decided bigint, after bigint, after_ref bytea, most integer,
+  with_held boolean)
   RETURNS SETOF quillway_order_row LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   the_account integer := quillway_in_term(the_key, the_term, was_saved, was_decided);
@@ -498,7 +499,7 @@ BEGIN
   IF after > 0 AND NOT EXISTS (SELECT FROM quillway_order(the_account, after_ref) WHERE position = after) THEN
     RAISE 'the database has lost orders that this replica had read';
   END IF;
-  RETURN QUERY SELECT account, ref, position, receiver, amount, memo, CASE WHEN waits THEN 'overdue' ELSE status END,
+  RETURN QUERY SELECT account, ref, position, receiver, amount, memo, CASE WHEN waits THEN 'held' ELSE status END,
       reason, transfer_id, height, even_if_frozen, alias, origin
     FROM quillway_orders AS o LEFT JOIN LATERAL (
       SELECT true AS waits FROM quillway_orders AS e
@@ -506,12 +507,18 @@ BEGIN
         AND (substr(e.receiver, 33, 1), substr(o.receiver, 33, 1)) <> ('\x0a', '\x02')
         AND substr(e.receiver, 1, 32) IN (substr(o.receiver, 1, 32), quillway_payee(o.receiver)) AND e.position + 0 < o.position LIMIT 1) AS earlier ON true
     WHERE account = the_account AND status = 'pending' AND position > after AND NOT quillway_is_in_doubt(o, the_origin)
-      AND (waits IS NULL OR substr(receiver, 34, 8) BETWEEN int8send(1) AND now_ms)
+      AND (waits IS NULL OR with_held OR substr(receiver, 34, 8) BETWEEN int8send(1) AND now_ms)
     ORDER BY position LIMIT most;
   IF FOUND THEN
     PERFORM quillway_await_standby(the_account);
   END IF;
 END $$;
+
+-- For a payer that pays all that it is given, as one with a lease does.
+CREATE OR REPLACE FUNCTION quillway_pending(the_key bytea, the_term text, was_saved bigint, was_decided bigint, after bigint, after_ref bytea, most integer)
+  RETURNS SETOF quillway_order_row LANGUAGE sql AS $$
+  SELECT * FROM quillway_queue(the_key, the_term, was_saved, was_decided, after, after_ref, most, false)
+$$;
 
 -- The orders that a lost transfer may have paid. Signed ones count too, since a restored payer may have signed them a second time.
 CREATE OR REPLACE FUNCTION quillway_unsigned(the_key bytea, the_term text, was_saved bigint, was_decided bigint)

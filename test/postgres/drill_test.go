@@ -161,7 +161,7 @@ func (s *service) checkPaidOnce(orders int) {
 
 // leaseHolder waits for a replica that has lately written as the payer.
 func (s *service) leaseHolder() (i int) {
-	const sql = `SELECT application_name FROM pg_stat_activity WHERE query ~ '^SELECT quillway_(hold|save|decide)\(|FROM quillway_pending'
+	const sql = `SELECT application_name FROM pg_stat_activity WHERE query ~ '^SELECT quillway_(hold|save|decide)\(|FROM quillway_(pending|queue)'
 		AND application_name <> '' ORDER BY query_start DESC LIMIT 1`
 	require.Eventually(s, func() bool {
 		name, _ := s.text(sql)

@@ -39,6 +39,47 @@ func TestAnOrderWaitsForTheEarlierAdmissionsOfItsReceiverAndForNoOthers(t *testi
 	})
 }
 
+// The admission is in review, so the payment to the shop is held back for as long as the test needs.
+func TestAnOrderThatIsHeldBackKeepsItsFundsAndHoldsUpNoOrderThatLeavesThem(t *testing.T) {
+	byRefs(t, func(p *paper, language string) {
+		p.SetSettings(func(s *ledger.Settings) { s.SetOpeners(0, []ledger.Key{dev(payer)}) })
+		const most = clienttest.Opening / 3 * 2
+		p.place([]postgres.Order{
+			{Ref: "admission", Kind: ledger.Admit, To: dev(shop), Memo: []byte("in review")},
+			order("uncovered", 2*clienttest.Opening),
+			order("first", most),
+			{Ref: "second", To: dev(3), Amount: most},
+			{Ref: "small", To: dev(3), Amount: 1},
+		})
+		const statuses = "SELECT array_agg(status ORDER BY position) FROM quillway_orders"
+		p.startTwin(language, "REFUSES=in review")
+		p.await("SELECT status = 'confirmed' FROM quillway_orders WHERE ref = 'small'")
+		require.Equal(p, "{pending,pending,pending,pending,confirmed}", must(p.text(statuses)))
+		require.Len(p, p.Sent(dev(payer)), 1)
+
+		p.startTwin(language)
+		p.await("SELECT bool_and(status <> 'pending') FROM quillway_orders")
+		require.Equal(p, "{confirmed,rejected,confirmed,rejected,confirmed}", must(p.text(statuses)))
+	})
+}
+
+func TestAHeldBackOrderThatIsDecidedElsewhereLeavesItsFunds(t *testing.T) {
+	byRefs(t, func(p *paper, language string) {
+		p.SetSettings(func(s *ledger.Settings) { s.SetOpeners(0, []ledger.Key{dev(payer)}) })
+		const most = clienttest.Opening / 3 * 2
+		p.place([]postgres.Order{
+			{Ref: "admission", Kind: ledger.Admit, To: dev(shop), Memo: []byte("in review")},
+			order("first", most),
+			{Ref: "second", To: dev(3), Amount: most},
+			{Ref: "small", To: dev(3), Amount: 1},
+		})
+		p.startTwin(language, "REFUSES=in review")
+		p.await("SELECT status = 'confirmed' FROM quillway_orders WHERE ref = 'small'")
+		p.exec(durably + "UPDATE quillway_orders SET status = 'rejected' WHERE ref = 'first'")
+		p.await("SELECT status = 'confirmed' FROM quillway_orders WHERE ref = 'second'")
+	})
+}
+
 func TestTheQueueGivesOneFreezeOrUnfreezeOfAnAccountAtATime(t *testing.T) {
 	p := onPaperUnder(t, ledger.NewestRuleVersion)
 	p.place([]postgres.Order{

@@ -1,4 +1,6 @@
 import { MAX_BATCH } from "./database.js";
+import type { OrderRow } from "./orders.js";
+import type { Terms as Order } from "./terms.js";
 
 /** Bounds a payer's memory. The rest wait in the database, as do those that are set aside. */
 export const MAX_OPEN_ORDERS = 1 << 14;
@@ -14,6 +16,8 @@ export class OpenOrders {
   readonly #aside = new Map<string, { position: number; since: number | undefined; isStalled: boolean }>();
   /** Those that are set aside and not being tried, the next first. */
   readonly #turns: string[] = [];
+  /** Of the orders that the queue has held back, until the wallet has signed them. Or a later order could take their funds. */
+  readonly #claims = new Map<string, { position: number; amount: bigint }>();
 
   get room(): number {
     return Math.min(MAX_BATCH, MAX_OPEN_ORDERS - this.#fresh.size);
@@ -27,6 +31,32 @@ export class OpenOrders {
   forget(ref: string): void {
     this.#fresh.delete(ref);
     this.#aside.delete(ref);
+    this.#claims.delete(ref);
+  }
+
+  /** Takes the pending rows that follow a position. An order among those that it lacks has been decided by another replica. */
+  noteClaims(after: number, rows: OrderRow[], areAll: boolean): void {
+    const positions = new Set(rows.map(({ position }) => Number(position)));
+    const last = areAll ? Infinity : Number(rows.at(-1)?.position ?? 0);
+    for (const [ref, { position }] of this.#claims)
+      if (position > after && position < last && !positions.has(position)) this.#claims.delete(ref);
+    for (const { ref, status, position, amount } of rows)
+      if (status !== "pending" && !this.#fresh.has(ref.toString()))
+        this.#claims.set(ref.toString(), { position: Number(position), amount: BigInt(amount) });
+  }
+
+  dropClaims(orders: Order[]): void {
+    for (const { ref } of orders) this.#claims.delete(ref);
+  }
+
+  /** The amounts that a batch must leave for earlier orders. A freeze is urgent, and leaves none. */
+  claimsBefore(batch: Order[]): bigint[] {
+    if (this.#claims.size === 0) return [];
+    const own = new Set(batch.map(({ ref }) => ref));
+    const last = Math.max(...batch.map(({ ref, kind }) => (kind === "freeze" ? 0 : this.#positionOf(ref))));
+    const amounts = [];
+    for (const [ref, { position, amount }] of this.#claims) if (position < last && !own.has(ref)) amounts.push(amount);
+    return amounts;
   }
 
   /** Returns since when the order has waited only for others, if it does. */

@@ -93,6 +93,7 @@ export async function payFromQueue(
     const end = () => call.abort(signal.reason);
     let timer: NodeJS.Timeout | undefined;
     const onSigned = () => {
+      open.dropClaims(orders); // the wallet counts them now
       judged?.();
       timer = setTimeout(end, WAIT_TOGETHER_MS);
     };
@@ -101,7 +102,8 @@ export async function payFromQueue(
     try {
       for (const { barred } of orders) if (barred) throw new BarredError(barred);
       if (orders.some(hasExpired)) throw new ExpiredError();
-      return await wallet.sendAll(orders.map(paymentOf), { signal: call.signal, onSigned, singly: true });
+      const claims = open.claimsBefore(orders);
+      return await wallet.sendAll(orders.map(paymentOf), { signal: call.signal, onSigned, singly: true, claims });
     } finally {
       clearTimeout(timer);
       signal.removeEventListener("abort", end);
@@ -216,8 +218,11 @@ export async function payFromQueue(
   for (let more = true; !signal.aborted && (more || (await sleep(POLL_MS, signal)));) {
     if (!more && performance.now() - scannedAt > (mustRescan ? RETRY_MS : RESCAN_MS))
       [last, scannedAt, mustRescan] = [undefined, performance.now(), false];
-    const sql = "SELECT * FROM quillway_pending($1, $2, $3, $4, $5, $6, $7)";
-    const rows: OrderRow[] = await store.read<OrderRow>(sql, [last?.position ?? 0, last?.ref, open.room]);
+    const sql = "SELECT * FROM quillway_queue($1, $2, $3, $4, $5, $6, $7, true)";
+    const after: number = Number(last?.position ?? 0);
+    const { room } = open;
+    const rows: OrderRow[] = await store.read<OrderRow>(sql, [after, last?.ref, room]);
+    open.noteClaims(after, rows, rows.length < room);
     [last, more] = [rows.at(-1) ?? last, rows.length === MAX_BATCH];
     size = await startAll(
       rows.filter((row) => isDue(row) && open.add(row.ref.toString(), Number(row.position))),

@@ -49,6 +49,11 @@ export interface SendOptions extends Deadline {
    * another machine pays first still costs its fee. Set it where machines race for refs that only partly overlap.
    */
   singly?: boolean;
+  /**
+   * The amounts of payments that the wallet has yet to be given, and that have the first claim on the funds. Under rule
+   * version 4 it refuses, with a `FundsInUseError`, a call that would leave too little for them.
+   */
+  claims?: bigint[];
 }
 
 export const SEND_OPTIONS = ["wait", "onProgress", "onSigned"] satisfies (keyof SendOptions)[];

@@ -31,9 +31,10 @@ export class Admission {
   /** When they were ordered. */
   readonly began: Instant;
   readonly #engine: Engine;
+  readonly #claims: bigint[];
 
-  constructor(engine: Engine, orders: OpenOrder[], began = instant()) {
-    [this.#engine, this.orders, this.began] = [engine, orders, began];
+  constructor(engine: Engine, orders: OpenOrder[], began = instant(), claims: bigint[] = []) {
+    [this.#engine, this.orders, this.began, this.#claims] = [engine, orders, began, claims];
     this.wanted = orders.map(({ payment }) => payment);
   }
 
@@ -170,7 +171,7 @@ export class Admission {
       this.orders.map((order) => checked?.get(order) ?? order.payment!),
       (i) => this.#isNew(this.orders[i]!),
     );
-    open.checkFreeFunds(cost, account.balance);
+    open.checkFreeFunds(cost, this.#claims, account.balance);
     setDependentsApart(payer, this.orders);
     const view = open.view(true);
     for (const [i, order] of fresh.entries()) {

@@ -127,12 +127,13 @@ export class Orders {
   /**
    * Refuses new payments that a proven balance does not cover beside the open orders. An open order that the account no
    * longer covers, as when another wallet has spent its funds, holds none. Nor does one that no call will sign again, if its
-   * transfer has lapsed.
+   * transfer has lapsed, nor a claim that the account does not cover.
    */
-  checkFreeFunds(cost: bigint, balance: bigint): void {
+  checkFreeFunds(cost: bigint, claims: bigint[], balance: bigint): void {
     const { account, currency } = this.#payer;
     const [spare, newestSpare] = [balance - currency.reserve, account.balance - currency.reserve];
     let free = spare - this.#owed;
+    for (const amount of claims) if (amount + currency.minFee <= spare) free -= amount + currency.minFee;
     const view = this.view(true);
     const holdsNone = (o: OpenOrder) =>
       (o.calls === 0 && o.state.hasLapsed(view)) || (o.cost > spare && o.cost > newestSpare);

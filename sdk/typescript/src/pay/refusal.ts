@@ -19,5 +19,5 @@ export const isRefusal = (error: unknown): boolean =>
 export async function checkCloses({ payer, orders }: Engine, count: number, signal: AbortSignal): Promise<void> {
   await payer.refresh(FRESH_MS, signal);
   const fee = payer.checkTerms([{ to: payer.address, amount: 0n }], () => true);
-  orders.checkFreeFunds(fee * BigInt(count), payer.account.balance + payer.currency.reserve); // which a close may spend
+  orders.checkFreeFunds(fee * BigInt(count), [], payer.account.balance + payer.currency.reserve); // which a close may spend
 }

@@ -59,12 +59,12 @@ export function carryOut(
   engine: Engine,
   newOrders: () => OpenOrder[],
   signal: AbortSignal,
-  { wait, onProgress, onSigned }: SendOptions = {},
+  { wait, onProgress, onSigned, claims }: SendOptions = {},
   began = instant(),
 ): Promise<RefOutcome[]> {
   const conclude = beginCall(engine.payer.prover);
   const decide = async (): Promise<RefOutcome[]> => {
-    const admission = new Admission(engine, newOrders(), began);
+    const admission = new Admission(engine, newOrders(), began, claims);
     await admission.recall();
     try {
       await admission.admit(signal);
