@@ -44,6 +44,8 @@ type fileBook struct {
 	aheadAt int64
 	failure error // the file cannot be read, or is closed
 	unsaved error // a write has failed, so later entries stay in memory
+	// tell, if set, is told of that failure once.
+	tell func(path string, unsaved error)
 }
 
 // A linePlace says where a line is, and what the sum was before it.
@@ -258,11 +260,15 @@ func checkpointWords(c Checkpoint) string {
 	return fmt.Sprintf("%x %x %d %d %d %d %d %d ", c.ChainID[:], c.Account[:], c.Height, c.Nonce, fenced, c.TimeMillis, c.Unread, c.Settled)
 }
 
-// save writes, unless an earlier write has failed. What the file has is an older book, and so is true. So only the caller of
-// Reconcile need hear that a change will not last. The caller holds b.mu.
+// save writes, unless an earlier write has failed. What the file has is an older book, and so is true. So only a person's
+// word fails if it will not last. The caller holds b.mu.
 func (b *fileBook) save(slots []*slot, last string, sync bool) error {
 	if b.unsaved == nil {
 		b.unsaved = b.write(slots, last, sync)
+	}
+	if b.unsaved != nil && b.tell != nil {
+		b.tell(b.path, fmt.Errorf("the book cannot be saved, and goes on in memory: %w", b.unsaved))
+		b.tell = nil
 	}
 	if b.unsaved != nil && sync && len(slots) > 0 {
 		return fmt.Errorf("the book cannot be saved: %w; open the store again", b.unsaved)
@@ -352,6 +358,12 @@ func (b *fileBook) Refound(_ context.Context, lastHeight uint64, opening Checkpo
 		b.refound(lastHeight, opening)
 		return b.save(nil, fmt.Sprintf("refounded %d %s", lastHeight, checkpointWords(opening)), true)
 	})
+}
+
+func (b *fileBook) tellIfUnsaved(tell func(path string, unsaved error)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.tell = tell
 }
 
 func (b *fileBook) close() error {

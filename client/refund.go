@@ -71,19 +71,22 @@ func (w *Wallet) NewRefund(ctx context.Context, id ledger.Hash, amount uint64, n
 	if err := w.needRefs(ctx); err != nil {
 		return Payment{}, err
 	}
+	memo := slices.Concat([]byte(refundMark), id[:], hashOfName(name))
 	receipt, err := w.client.Receipt(ctx, id, "")
-	if err != nil {
+	if IsNotFound(err) && w.client.isRefounded() {
+		return w.refundOnEarlierNetwork(ctx, id, amount, memo, err)
+	} else if err != nil {
 		return Payment{}, err
 	}
 	payer, err := payerOf(receipt.Transfer, w.key)
 	if err != nil {
 		return Payment{}, err
 	}
-	refund := Payment{To: payer, Memo: slices.Concat([]byte(refundMark), id[:], hashOfName(name))}
+	refund := Payment{To: payer, Memo: memo}
 	var rejected Payment // an earlier release may have paid it all the same, under a later number
 	var nameless ledger.Hash
 	for number, left := 1, receipt.Transfer.Amount(); ; number++ {
-		refund.Ref, refund.Amount = fmt.Sprintf("refund/%s/%d", id, number), cmp.Or(amount, left)
+		refund.Ref, refund.Amount = refundRef(id, number), cmp.Or(amount, left)
 		earlier, err := w.userOf(ctx, ledger.NamedRef(w.key, refund.Ref))
 		switch {
 		case err != nil:
@@ -113,6 +116,27 @@ func (w *Wallet) NewRefund(ctx context.Context, id ledger.Hash, amount uint64, n
 			nameless = earlier.ID
 		} else if closed == refundNameIn(refund.Memo) && rejected.Ref == "" {
 			rejected = refund
+		}
+	}
+}
+
+func refundRef(id ledger.Hash, number int) string { return fmt.Sprintf("refund/%s/%d", id, number) }
+
+// refundOnEarlierNetwork is NewRefund for a payment that a refounded network does not have. It gives only a refund that the book shows
+// to be paid. Any other might give back a payment that was lost with the earlier network's last blocks.
+func (w *Wallet) refundOnEarlierNetwork(ctx context.Context, id ledger.Hash, amount uint64, memo []byte, notFound error) (Payment, error) {
+	if err := w.CheckStore(ctx); err != nil && !isStoreBehind(err) {
+		return Payment{}, err
+	}
+	for number := 1; ; number++ {
+		earlier, err := w.userOf(ctx, ledger.NamedRef(w.key, refundRef(id, number)))
+		if err != nil {
+			return Payment{}, err
+		} else if earlier == nil {
+			return Payment{}, fmt.Errorf("%w. A payment from before the refounding cannot be proven here, so no refund of it is paid, even one that was pending. "+
+				"Look for it and its refunds in the earlier network's statement, and send what you owe as a payment with a ref of your own", notFound)
+		} else if t := earlier.Transfer; bytes.Equal(t.Memo(), memo) {
+			return Payment{Ref: refundRef(id, number), To: t.To(), Amount: cmp.Or(amount, t.Amount()), Memo: memo}, nil
 		}
 	}
 }

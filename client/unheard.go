@@ -72,7 +72,11 @@ func (w *Wallet) PaidBeforeRefounding(ctx context.Context, paid []Record) error 
 		}
 		entries[i] = Entry{Ref: ledger.NamedRef(w.key, r.Ref), ID: w.client.IDOfStored(r.Transfer), Transfer: r.Transfer}
 	}
-	return w.book.Add(ctx, entries)
+	book, _, err := w.findInBook(ctx, nil)
+	if err != nil {
+		return err
+	}
+	return w.book.Advance(ctx, book.Height, w.checkpointOf(*book), entries) // unlike Add, that fails unless they will last
 }
 
 // IDOfStored returns the id of a transfer from a store, which may have been signed for the network before a refounding.

@@ -103,11 +103,22 @@ func (p *payer) closeInherited(ctx context.Context, d *cancellation, signedAgain
 	for _, t := range signedAgain {
 		isClosed[t.Ref()] = true
 	}
+	isTakenEarlier := map[uint64]bool{} // by a transfer with no ref, which is either the payment or its end
+	for _, e := range p.book.byID {
+		if e.Height == 0 {
+			isTakenEarlier[e.Transfer.SignedNonce()] = true
+		}
+	}
 	var refs []string
-	for ref, t := range p.store.ByRef() {
-		isOpen := t.HasRef() && t.Ref() == ledger.NamedRef(p.Key(), ref) && t.To() != t.From() && p.isUndecided(p.book, ref, t)
-		if isOpen && !isClosed[t.Ref()] && !t.IsSignedFor(p.client.Genesis().ChainID()) {
-			refs = append(refs, ref)
+	genesis := p.client.Genesis()
+	for text, t := range p.signedByRef() {
+		ref := ledger.NamedRef(p.Key(), text)
+		isOpen := t.Ref() == ref
+		if nonce := t.SignedNonce(); !t.HasRef() { // from below rule version 4, so its last height is of the earlier network
+			isOpen = !isTakenEarlier[nonce] && (nonce >= p.book.Unread || p.guarded.NeverPaid(text)) && !t.ExpiredAt(genesis.Settings.Additions().Earlier.Height+1)
+		}
+		if _, isUsed := p.book.ByRef[ref]; isOpen && !isUsed && !isClosed[ref] && t.To() != t.From() && !t.IsSignedFor(genesis.ChainID()) {
+			refs = append(refs, text)
 		}
 	}
 	if slices.Sort(refs); len(refs) == 0 {

@@ -454,21 +454,38 @@ func TestCancelCallsNothingCancelledThatThisMachineHasPaidUnderTheNextNumber(t *
 }
 
 func TestCancelAllEndsWhatWasPendingAtARefounding(t *testing.T) {
-	o := newOffice(t)
-	send := "send " + ledger.Key{1}.Address() + " 5 --ref "
-	rent := "send " + ledger.Key{1}.Address() + " 9 --ref rent"
-	require.NoError(t, o.run(send+"paid"))
-	o.strand("ANN,5,\nANN,6,\n", "--ref may")
-	o.lose(func(lossy *office) error { return lossy.run(rent) })
-	o.moveTo(o.Refound(o.Seal()))
-	for _, count := range []string{"3 of 3", "0 of 0"} {
-		require.NoError(t, o.run("cancel --all"))
-		require.Contains(t, o.said.String(), count)
+	for _, version := range []uint32{3, 4} {
+		o := newOffice(t)
+		o.moveTo(clienttest.NewUnder(version, nil))
+		send := "send " + ledger.Key{1}.Address() + " 5 --ref "
+		rent := "send " + ledger.Key{1}.Address() + " 9 --ref rent"
+		require.NoError(t, o.run(send+"paid"))
+		o.strand("ANN,5,\nANN,6,\n", "--ref may")
+		o.lose(func(lossy *office) error { return lossy.run(rent) })
+		o.moveTo(o.Refound(o.Seal()))
+		// A transfer with no ref takes one of their nonces here, which ends nothing that was signed there.
+		o.Seal(ledger.Payment{To: ledger.Key{2}, Amount: 1, Nonce: 1}.Sign(o.Genesis.ChainID(), ledger.DevKey(0)))
+		for _, count := range []string{"3 of 3", "0 of 0"} {
+			require.NoError(t, o.run("cancel --all"))
+			require.Contains(t, o.said.String(), count, "version %d", version)
+		}
+		o.exits(exitRejected, o.run(rent))
+		o.exits(exitRejected, o.pay("ANN,5,\nANN,6,\n", "--ref may"))
+		require.NoError(t, o.run(send+"paid"))
+		o.annHas(5)
 	}
-	o.exits(exitRejected, o.run(rent))
-	o.exits(exitRejected, o.pay("ANN,5,\nANN,6,\n", "--ref may"))
-	require.NoError(t, o.run(send+"paid"))
-	o.annHas(5)
+}
+
+func TestARefundOfAPaymentFromBeforeARefoundingIsReportedOrSaysWhatToDo(t *testing.T) {
+	o := newOffice(t)
+	refund := "refund " + o.deposit(50) + " 10 --ref "
+	require.NoError(t, o.run(refund+"cup"))
+	o.lose(func(lossy *office) error { return lossy.run(refund + "plate") })
+	o.moveTo(o.Refound(o.Seal()))
+	require.NoError(t, o.run(refund+"cup"), "it was paid")
+	require.ErrorIs(t, o.run(strings.Replace(refund, " 10 ", " 11 ", 1)+"cup"), client.ErrRefReused)
+	require.ErrorContains(t, o.run(refund+"plate"), "from before the refounding")
+	require.Empty(t, o.Sent(ledger.KeyOf(ledger.DevKey(0))))
 }
 
 func TestCancelAllRejectsNothingThatALostBookHadAsPaid(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -119,4 +120,15 @@ func TestWhatOneHoleNeverPaidIsInDoubtAgainAfterTheNext(t *testing.T) {
 		require.NoError(t, o.pay("ANN,5,inv-1\n", ""))
 		o.annHas(5)
 	}
+}
+
+func TestABookThatCannotBeSavedIsToldOf(t *testing.T) {
+	o := newOffice(t)
+	folder := keyring.Keyring(os.Getenv("QUILLWAY_HOME")).Account(o.Genesis.ChainID(), ledger.KeyOf(ledger.DevKey(0)))
+	require.NoError(t, o.pay("ANN,5,inv-1\n", ""))
+	o.loseBook()
+	require.NoError(t, os.Symlink(filepath.Join(o.dir, "absent", "book"), folder.StorePath()+".book"))
+	require.NoError(t, o.pay("ANN,5,inv-1\nANN,7,inv-2\n", ""))
+	require.Equal(t, 1, strings.Count(o.said.String(), "the book cannot be saved"), o.said.String())
+	o.annHas(12)
 }

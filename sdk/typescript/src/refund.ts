@@ -5,6 +5,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 
 import { concat, demand, equal, fromHex, utf8 } from "./codec.js";
+import { isNotFound } from "./errors.js";
 import type { Payer } from "./payer.js";
 import { type Payment, RefReusedError } from "./payment.js";
 import { namedRef } from "./ref.js";
@@ -50,25 +51,63 @@ function remember(drafted: Map<string, string | undefined>, { ref, memo }: Payme
   drafted.set(ref!, drafted.has(ref!) && drafted.get(ref!) !== name ? undefined : name);
 }
 
+/**
+ * `newRefund` for a payment that a refounded network does not have. It gives only a refund that the book shows to be paid. Any
+ * other might give back a payment that was lost with the earlier network's last blocks.
+ */
+async function refundOnEarlierNetwork(
+  payer: Payer,
+  id: string,
+  { amount, memo }: { amount?: bigint; memo: Uint8Array },
+  notFound: Error,
+  signal: AbortSignal,
+): Promise<Payment> {
+  for (let number = 1; ; number++) {
+    const ref = refundRef(id, number);
+    const earlier = (await userOf(payer, ref, signal))?.transfer;
+    if (earlier && equal(earlier.memo, memo)) return { ref, to: earlier.to, amount: amount ?? earlier.amount, memo };
+    if (earlier) continue;
+    notFound.message +=
+      ". A payment from before the refounding cannot be proven here, so no refund of it is paid, even one that was pending. " +
+      "Look for it and its refunds in the earlier network's statement, and send what you owe as a payment with a ref of your own";
+    throw notFound;
+  }
+}
+
+const refundRef = (id: string, number: number) => `refund/${id}/${number}`;
+
+/** `send` finds a number that was wrongly taken for free, so a hole in history is no reason to wait. */
+async function userOf(payer: Payer, text: string, signal: AbortSignal) {
+  const ref = namedRef(payer.address, text);
+  const { entries } = await payer.findInBook([ref], signal);
+  return entries[0] ?? (await winnerOf(payer.prover, payer.address, ref, "search", signal));
+}
+
 export async function newRefund(
   payer: Payer,
   drafted: Map<string, string | undefined>,
   id: string,
   { amount, name = "" }: RefundTerms,
+  advanceBook: () => Promise<unknown>,
   signal: AbortSignal,
 ): Promise<Payment> {
   demand(amount === undefined || (typeof amount === "bigint" && amount > 0n), "the amount must be a bigint above 0");
   const { prover, store, address: from } = payer;
-  const { transfer } = await prover.receipt(id, {}, signal);
-  const [to, memo] = [payerOf(transfer, from), concat(MARK, fromHex(id), sha256(utf8(name)).subarray(0, NAME_BYTES))];
+  const memo = concat(MARK, fromHex(id), sha256(utf8(name)).subarray(0, NAME_BYTES));
+  let transfer: Transfer;
+  try {
+    ({ transfer } = await prover.receipt(id, {}, signal));
+  } catch (error) {
+    if (!isNotFound(error) || !prover.genesis.settings.earlierChain) throw error;
+    await advanceBook();
+    return refundOnEarlierNetwork(payer, id, { amount, memo }, error as Error, signal);
+  }
+  const to = payerOf(transfer, from);
   let rejected: Payment | undefined; // an earlier release may have paid it all the same, under a later number
   let nameless: string | undefined;
   for (let [number, left] = [1, transfer.amount]; ; number++) {
-    const refund = { ref: `refund/${id}/${number}`, to, amount: amount ?? left, memo };
-    // `send` finds a number that was wrongly taken for free, so a hole in history is no reason to wait.
-    const ref = namedRef(from, refund.ref);
-    const winner =
-      (await payer.findInBook([ref], signal)).entries[0] ?? (await winnerOf(prover, from, ref, "search", signal));
+    const refund = { ref: refundRef(id, number), to, amount: amount ?? left, memo };
+    const winner = await userOf(payer, refund.ref, signal);
     if (!winner) {
       if (rejected) return rejected;
       if (left === 0n || refund.amount > left) throw new RefundTooLargeError(left);
