@@ -151,6 +151,9 @@ func TestACursorIsRefusedThoughTheBlocksThatReplacedItsOwnHaveBroughtAsMuch(t *t
 		r.Stalled = false
 		_, _, err = r.creditAll(r.connect(r.Gateway(nil), r.Gateway(nil)), shop, cursor, "")
 		require.ErrorContains(r, err, "blocks have been replaced")
+		down := r.Gateway(always(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+		_, _, err = r.creditAll(r.connect(r.Gateway(nil), down), shop, cursor, "")
+		require.ErrorContains(r, err, "blocks have been replaced", "one that is down turns nothing off")
 	})
 }
 

@@ -1,9 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/internal/decision"
@@ -19,10 +23,14 @@ func (c *Client) Payable(ctx context.Context, payer, account ledger.Key) (api.Pa
 	return c.payable(ctx, payer, account, request{})
 }
 
+func payableRequest(payer, account ledger.Key, r request) request {
+	r.path, r.reads, r.goal, r.tokenless, r.skipsSilent = "/v1/accounts/"+account.String()+"/payable", []ledger.Key{payer}, decision.ProveAbsent, true, true
+	return r
+}
+
 // payable takes "not open" only as the word of every gateway that can answer, as Account does.
 func (c *Client) payable(ctx context.Context, payer, account ledger.Key, r request) (answer api.Payable, _ error) {
-	r.path, r.reads, r.goal, r.tokenless, r.skipsSilent = "/v1/accounts/"+account.String()+"/payable", []ledger.Key{payer}, decision.ProveAbsent, true, true
-	if r.oldProofWillDo {
+	if r = payableRequest(payer, account, r); r.oldProofWillDo {
 		r = r.allowingStale()
 	}
 	floor := c.prove(0)
@@ -54,7 +62,30 @@ func (c *Client) Header(ctx context.Context, height uint64) (*ledger.Header, err
 // askAfterReceiver is readReceiver on a private network.
 func (w *Wallet) askAfterReceiver(ctx context.Context, to ledger.Key, question receiverQuestion, currency ledger.Currency) (receiverState, error) {
 	r, err := w.client.payable(ctx, w.key, to, request{oldProofWillDo: question == isOpen})
+	if err == nil && r.Frozen && question == isFrozen {
+		err = w.client.checkAllSayFrozen(ctx, w.key, to, currency)
+	}
 	return receiverState{open: r.Open, frozen: r.Frozen || !r.Open && currency.BornFrozen(to)}, err
+}
+
+// checkAllSayFrozen fails if any gateway that answers says that an account is free. No proof shows who is right, and a refusal may be for
+// good, so the error is none.
+func (c *Client) checkAllSayFrozen(ctx context.Context, payer, account ledger.Key, currency ledger.Currency) error {
+	if len(c.config.Gateways) == 1 {
+		return nil
+	}
+	asking, brief := errgroup.WithContext(ctx)
+	for _, gateway := range c.config.Gateways {
+		asking.Go(func() error {
+			var reply api.Payable
+			s, err := c.exchange(brief, gateway, payableRequest(payer, account, request{}), &reply)
+			if err == nil && s.stale == nil && !reply.Frozen && (reply.Open || !currency.BornFrozen(account)) {
+				return fmt.Errorf("cannot tell whether %s is frozen, since %s denies what another gateway says; try again, and if that lasts, take the wrong one off your list", account.Address(), gateway)
+			}
+			return nil
+		})
+	}
+	return cmp.Or(asking.Wait(), ctx.Err())
 }
 
 // sentInBlock takes the place of blockTransfers. It returns what the senders of some outcomes sent in a receipt's block.

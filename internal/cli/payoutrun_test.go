@@ -100,7 +100,7 @@ func TestRowsThatWaitedAreNotTakenForACopyOfLastMonths(t *testing.T) {
 	o.annHas(24)
 }
 
-func TestAnOrderPutsTheRowsThatNeedTheirTurnInItsFirstPartOrRefusesThem(t *testing.T) {
+func TestAnOrderPutsTheRowsThatNeedTheirTurnInItsFirstPartOrInSteps(t *testing.T) {
 	o := newOffice(t)
 	var others strings.Builder
 	for i := range 1100 {
@@ -114,8 +114,14 @@ func TestAnOrderPutsTheRowsThatNeedTheirTurnInItsFirstPartOrRefusesThem(t *testi
 		require.Equal(t, ledger.Key{2}, row.To)
 	}
 	rows, _, _ := rowsToAnn(1100)
-	require.ErrorContains(t, o.pay(rows, "--ref june --order june.order"), "Give each unpaid row a ref")
-	require.NoFileExists(t, "june.order")
+	require.NoError(t, o.pay(rows, "--ref june --order june.order"))
+	order, err = readOrder(o.Genesis, []string{"june.order"})
+	require.NoError(t, err)
+	parts := order.preview()
+	require.Len(t, parts, 1+1100-parts[0].RowCount(), "each later row has a part of its own")
+	for i := 1; i < len(parts); i++ {
+		require.True(t, parts[i].BeginsStep(parts[i-1]))
+	}
 }
 
 func TestARowThatWasDraftedIsNotPaidFromAnotherAccount(t *testing.T) {

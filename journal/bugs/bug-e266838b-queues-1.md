@@ -8,6 +8,6 @@ queues-1. Found by a model that tested the fixes to e266838b and wrote none of t
 
 **Fix.** An order that can be neither paid nor closed leaves its turn to the earliest such order. Once one passes, the rest are tried in the queue's order. Orders that the signer fails keep their own turns, so none starves the others.
 
-**Not chosen.** A freeze could wait for all earlier payments to its account. But one that a signer holds for review would then keep the account from being frozen. So a freeze [can still overtake](../../docs/known-issues/other/queues-1.md) in other ways.
+**Not chosen.** A freeze could wait for all earlier payments to its account. But one that a signer holds for review would then keep the account from being frozen. So a freeze [can still overtake](../../docs/known-issues/cannot-prevent/queues-1.md) in other ways.
 
 **Test.** `TestOrdersThatWaitForATopUpAreJudgedInTheirOrder`.

@@ -169,3 +169,33 @@ func TestANewFolderAsksWhereToBeginIfTheClockWasSetBackSinceItsAccountsWereAdded
 	f.start()
 	f.gets("ana", 1)
 }
+
+// The accounts were added 45 s ago, by a clock that was that fast and has since been set right.
+func TestAFirstRunGoesByTheUptimeAndAsksWhereToBeginAfterARestart(t *testing.T) {
+	if readUptime().boot == "" {
+		t.Skip("the system gives no uptime")
+	}
+	for name, hasRestarted := range map[string]bool{"set back": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFirm(t)
+			f.From = 0
+			in := inbox{f.disk, f.Dir}
+			change := must(in.waiting())[0]
+			noted := uptimeOf(change)
+			then := uptime{noted.boot, noted.since - 45*time.Second}
+			if hasRestarted {
+				then.boot = "another"
+			}
+			require.NoError(t, f.disk.Rename(in.path(change), in.path(strings.Replace(change, noted.inName(), then.inName(), 1))))
+			f.payAt(-time.Hour, 1)
+			f.payAt(-clockSlack-20*time.Second, 2)
+			f.pay(both, 3)
+			if hasRestarted {
+				require.ErrorContains(t, f.begin(), "give --from")
+				return
+			}
+			f.start()
+			f.gets("ana", 2, 3)
+		})
+	}
+}

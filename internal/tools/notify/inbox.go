@@ -23,8 +23,8 @@ import (
 const (
 	inboxName    = "inbox"
 	changeSuffix = ".change"
-	// A change's name says whose date it has.
-	byClock, byChain = "", "chain-"
+	// byChain is in the name of a change that does not have this machine's date.
+	byChain = "chain-"
 )
 
 // HasFolder reports whether accounts have ever been added to a folder.
@@ -169,15 +169,24 @@ func (in inbox) parse(name string) (number uint64, putAt time.Time, ahead time.D
 // oldest returns the earliest date of a change that waits, or else the present. It fails if some change may be older than it says.
 func (in inbox) oldest() (time.Time, error) {
 	names, err := in.waiting()
-	oldest := time.Now()
+	oldest, now, followsChain := time.Now(), readUptime(), false
 	for _, name := range names {
 		_, putAt, ahead, err := in.parse(name)
-		switch {
+		const advice = "so their first deposits could be passed over; give --from a block from before they were handed out"
+		switch then := uptimeOf(name); {
 		case err != nil:
 			return oldest, err
+		case followsChain: // it came after one whose date is sure
+		case then.boot != "" && (then.boot != now.boot || then.since > now.since):
+			return oldest, errors.New("accounts were added while no gateway could tell the time, on another machine or before this one restarted. Its clock may have been fast, " + advice)
+		case then.boot != "":
+			if byUptime := time.Now().Add(then.since - now.since); putAt.Sub(byUptime) > clockSlack/2 { // the clock has been set back
+				putAt = byUptime
+			}
 		case ahead > time.Second:
-			return oldest, errors.New("this machine's clock has been set back since accounts were added, so their first deposits could be passed over; give --from a block from before they were handed out")
-		case putAt.Before(oldest):
+			return oldest, errors.New("this machine's clock has been set back since accounts were added, " + advice)
+		}
+		if followsChain = followsChain || strings.Contains(name, byChain); putAt.Before(oldest) {
 			oldest = putAt
 		}
 	}
@@ -185,7 +194,7 @@ func (in inbox) oldest() (time.Time, error) {
 }
 
 // put dates a change by this machine's clock.
-func (in inbox) put(change *pebble.Batch) error { return in.putAt(time.Now(), byClock, change) }
+func (in inbox) put(change *pebble.Batch) error { return in.putAt(time.Now(), readUptime().inName(), change) }
 
 // putAt numbers a change above all that wait. Changes that are put at the same time may share a number, and go in any order.
 func (in inbox) putAt(date time.Time, by string, change *pebble.Batch) error {

@@ -82,6 +82,9 @@ export class MemoryBook implements Book {
   /** The ids under `NO_REF`, which may be many. */
   readonly #refless = new Set<string>();
 
+  /** Is told of the first change that could not be kept. */
+  onUnsaved?: (error: unknown) => void;
+
   /** Is awaited before each call. A book that lasts gives `apply` what it has kept. */
   protected async ready(): Promise<void> {}
 
@@ -113,9 +116,12 @@ export class MemoryBook implements Book {
     return true;
   }
 
-  /** What was kept is an older book, and so is true. So only the caller of `reconcile` need hear that a change will not last. */
+  /** What was kept is an older book, and so is true. So only a person's word fails if it will not last. */
   async #change(change: Change, needsSync: boolean): Promise<void> {
     await this.keep(this.apply(change), needsSync).catch((error) => {
+      const tell = this.onUnsaved;
+      this.onUnsaved = undefined;
+      queueMicrotask(() => tell?.(error)); // so that a callback that throws fails no payment
       if (needsSync && change.rows.length > 0) throw error;
     });
   }

@@ -2,6 +2,7 @@
 
 import { Audit, CursorError, type Entry, EXCUSED_MS, isCredit, isKnown, knownBefore, type Proven } from "./audit.js";
 import { sleep, within } from "./deadline.js";
+import { ProblemError } from "./errors.js";
 import { UnlinkedError } from "./final.js";
 import {
   BUNDLE_TRANSFERS,
@@ -22,7 +23,7 @@ const IF_REPLACED =
   "earlier blocks have been replaced, so payments that you have credited may be gone, and others may have come. Compare your credits with a statement, and go on from its next";
 
 /**
- * Whether every gateway denies the transfer after which a cursor was given. No balance shows that blocks were replaced, if
+ * Whether every gateway that answers denies the transfer after which a cursor was given. No balance shows that blocks were replaced, if
  * the new ones have brought as much as the old.
  */
 async function followsNoTransfer(prover: Prover, address: string, from: Cursor, signal: AbortSignal): Promise<boolean> {
@@ -30,12 +31,19 @@ async function followsNoTransfer(prover: Prover, address: string, from: Cursor, 
   const { urls, patienceMs: timeoutMs } = prover.gateways;
   const feed = new Feed(prover, { address, wait: "confirmed", incoming: false });
   const place = { height: from.height, index: from.index - 1 };
+  let isDenied = false;
   for (const i of urls.keys()) {
-    const ask = (limit: AbortSignal) => feed.page((feed.gateway + i) % urls.length, place, 1, limit);
+    let isDown = false;
+    const ask = (limit: AbortSignal) =>
+      feed.page((feed.gateway + i) % urls.length, place, 1, limit).catch((error) => {
+        isDown = !limit.aborted && !(error instanceof ProblemError);
+      });
     const page = await within({ signal, timeoutMs }, ask).catch(() => undefined);
+    if (isDown) continue; // it may stay so, and must not turn the check off
     if (!page || compare(page.next, from) < 0 || page.receipts.some((r) => compare(r, place) === 0)) return false;
+    isDenied = true;
   }
-  return true;
+  return isDenied;
 }
 
 /** An audit finds the payments once they are confirmed. If they must have a higher status than they had, a feed fetches them again. */

@@ -151,7 +151,12 @@ export class Receivers {
   /** A private network gives a payer no proof, which would show the balance. */
   async #ask(to: string, mustBeFree: boolean, currency: Currency, signal: AbortSignal): Promise<Receiver> {
     const prover = this.#prover;
-    if (prover.gateways.passes) return prover.payable(to, this.#payer, !mustBeFree || !currency.freezer, signal);
+    if (prover.gateways.passes) {
+      const said = await prover.payable(to, this.#payer, !mustBeFree || !currency.freezer, signal);
+      if (said.frozen && mustBeFree)
+        await prover.checkAllSayFrozen(to, this.#payer, isBornFrozen(parseAddress(to), currency), signal);
+      return said;
+    }
     if (!currency.freezer) return { open: await prover.isOpen(to, signal), frozen: false };
     const proven = await (mustBeFree
       ? prover.recentAccountIfKnown(to, signal)

@@ -73,10 +73,13 @@ test("a file book is cut at damage in any piece, and its copy is kept", async ()
 
 test("a file book that cannot be written goes on in memory, but takes no person's word in silence", async () => {
   const book = new FileBook(join(dir, "absent", "book"));
+  const told: unknown[] = [];
+  book.onUnsaved = (error) => told.push(error);
   await book.advance(0, at(0), []);
   await book.advance(0, at(1), [entryAt(1)]);
   assert.equal((await book.find([ref])).entries.length, 1);
   await assert.rejects(book.advance(1, at(1), [entryAt(0)]), /cannot be saved/);
+  assert.equal(told.length, 1);
 });
 
 /** Runs in the browser. It gives, for each fault, the height that a book of three changes then has, and then reaches. */

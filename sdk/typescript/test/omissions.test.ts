@@ -191,6 +191,7 @@ describe("an omitted payment", { concurrency: true }, () => {
     const { next } = await honest.account(to);
     const level = { ...next, height: next.height - 1, index: 1000 };
     await assert.rejects(credit(through(truly), to, { from: level }), /blocks have been replaced/);
+    await assert.rejects(credit(through(truly, dead), to, { from: level }), /blocks have been replaced/);
   });
 
   it("is not passed over in silence if no gateway proves the opening balance", slow, async () => {
