@@ -1,6 +1,9 @@
 package client
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // ErrFundsInUse is an ErrInsufficientFunds that may pass with no deposit. The proven balance covers the payment, but not
 // together with the wallet's undecided payments, and those may never be paid. Order it again once they are decided.
@@ -15,13 +18,12 @@ func (fundsInUseError) Unwrap() error { return ErrFundsInUse }
 // if its transfer has lapsed, nor a claim that the account does not cover. The caller holds w.mu.
 func (w *Wallet) checkFreeFunds(cost uint64, claims []uint64, account Account) error {
 	spare, held := account.Balance-min(account.Balance, w.reserve()), w.orders.owed
-	unclaimed := spare
 	for _, amount := range claims {
 		if fee := w.currency.MinFee; amount <= spare && fee <= spare-amount {
-			unclaimed -= min(unclaimed, amount+fee)
+			held += min(amount+fee, math.MaxUint64-held)
 		}
 	}
-	if cost > unclaimed-min(unclaimed, held) {
+	if cost > spare-min(spare, held) {
 		view := w.view()
 		for _, o := range w.orders.byRef {
 			if o.calls == 0 && o.HasLapsed(view) || o.cost > max(spare, w.spare()) { // a newer proof may have admitted it
@@ -29,7 +31,7 @@ func (w *Wallet) checkFreeFunds(cost uint64, claims []uint64, account Account) e
 			}
 		}
 	}
-	err := w.checkFunds(cost, unclaimed-min(unclaimed, held))
+	err := w.checkFunds(cost, spare-min(spare, held))
 	if err != nil && cost <= spare {
 		return fundsInUseError{err}
 	}

@@ -120,35 +120,31 @@ func (c *Client) SubmitPayout(ctx context.Context, payout *ledger.Payout, option
 		return nil, err
 	}
 	outcomes, all := c.newOutcomes(parts)
+	if err := c.checkCovered(ctx, all); err != nil {
+		return outcomes, err
+	}
 	skipped := skippedReceivers{}
-	for from := 0; ; from = endOfStep(parts, from) {
-		to := endOfStep(parts, from)
-		if from > 0 && parts[from].BeginsStep(parts[from-1]) && skipped.hasOneOf(parts[from:to]) {
-			c.withhold(ctx, all[from:], ReasonOutOfTurn)
-			return outcomes, nil
-		} else if err := c.checkCovered(ctx, all[from:]); err != nil {
-			return outcomes, err
-		} else if to == len(parts) {
-			return c.Submit(ctx, parts, options)
-		}
+	for from, to := 0, 1; to < len(parts); from, to = to, endOfStep(parts, to) {
 		sent, err := c.Submit(ctx, parts[from:to], Options{})
 		if err != nil {
 			return nil, err
 		}
 		copy(outcomes[from:], sent)
-		switch unpaid := slices.IndexFunc(sent, func(o Outcome) bool { return !o.Paid() }); {
-		case unpaid < 0:
-			skipped.note(sent)
-			continue
-		case from > 0 && sent[unpaid].Status == Rejected:
-			c.withhold(ctx, all[to:], ReasonOutOfTurn)
-		default: // none can be confirmed without the lead, and none is sent before a step that is pending
-			for _, o := range all[to:] {
+		skipped.note(sent)
+		followers, unpaid := all[to:], slices.IndexFunc(sent, func(o Outcome) bool { return !o.Paid() })
+		if unpaid >= 0 && (from == 0 || sent[unpaid].Status == Pending) {
+			for _, o := range followers { // none can be confirmed without the lead, and none is sent before a step that is pending
 				o.Status, o.Reason = sent[unpaid].Status, sent[unpaid].Reason
 			}
+			return outcomes, nil
+		} else if unpaid >= 0 || parts[to].BeginsStep(parts[to-1]) && skipped.hasOneOf(parts[to:endOfStep(parts, to)]) {
+			c.withhold(ctx, followers)
+			return outcomes, nil
+		} else if err := c.checkCovered(ctx, followers); err != nil {
+			return outcomes, err
 		}
-		return outcomes, nil
 	}
+	return c.Submit(ctx, parts, options)
 }
 
 // checkCovered fails if it is the turn of some parts of a payout, and their sender is proven to lack the funds for those that are left.

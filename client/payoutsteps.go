@@ -92,10 +92,10 @@ func (w *Wallet) fitInPart(rows []ledger.Row) int {
 	return count
 }
 
-// endOfStep returns the place after the last of the parts that may be sent together with one.
+// endOfStep returns the place after the last of the parts that may be sent together with a later one.
 func endOfStep(parts []ledger.Transfer, first int) int {
 	end := first + 1
-	for first > 0 && end < len(parts) && !parts[end].BeginsStep(parts[end-1]) {
+	for end < len(parts) && !parts[end].BeginsStep(parts[end-1]) {
 		end++
 	}
 	return end
@@ -104,8 +104,8 @@ func endOfStep(parts []ledger.Transfer, first int) int {
 // skippedReceivers are those of the rows that a payout's confirmed parts have skipped.
 type skippedReceivers map[ledger.Key]bool
 
-func (s skippedReceivers) note(confirmed []Outcome) {
-	for _, o := range confirmed {
+func (s skippedReceivers) note(parts []Outcome) {
+	for _, o := range parts {
 		skipped := o.Transfer.SkippedRows()
 		for i, row := range o.Transfer.Rows() {
 			if len(skipped) > 0 && skipped[0] == i {
@@ -126,13 +126,13 @@ func (s skippedReceivers) hasOneOf(parts []ledger.Transfer) bool {
 	return false
 }
 
-// withhold gives parts that are not sent a reason, unless they have expired or somebody else has sent them.
-func (c *Client) withhold(ctx context.Context, parts []*Outcome, reason string) {
+// withhold gives parts that are not sent their reason, unless they have expired or somebody else has sent them.
+func (c *Client) withhold(ctx context.Context, parts []*Outcome) {
 	eachAtOnce(parts, func(o *Outcome) {
 		if found, err := c.Check(ctx, o.Transfer); err == nil && found.Status != Pending {
 			*o = found
 		} else if o.Status == Pending {
-			o.Reason = reason
+			o.Reason = ReasonOutOfTurn
 		}
 	})
 }

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,7 +14,7 @@ import (
 
 // readPain returns the payout of a pain.001, if that is from the account of --from.
 func (f *sendFlags) readPain(known currencies, data []byte) ([]byte, error) {
-	order, err := iso20022.ReadPain001(data, time.Now())
+	order, err := iso20022.ReadPain001(data, time.Now().In(chosenZone()))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.pain, err)
 	}
@@ -22,6 +24,14 @@ func (f *sendFlags) readPain(known currencies, data []byte) ([]byte, error) {
 	}
 	f.origins, f.messageID = order.Origins, order.ID
 	return order.CSV, err
+}
+
+// chosenZone is this machine's time zone, unless that is UTC only because nobody has set it, as on most servers.
+func chosenZone() *time.Location {
+	if name, _ := time.Now().Zone(); name == "UTC" && !strings.HasSuffix(os.Getenv("TZ"), "UTC") { // a TZ that is not known gives UTC too
+		return iso20022.UnknownZone
+	}
+	return time.Local
 }
 
 func printCamt(cmd *cobra.Command, c *client.Client, s *client.Statement) error {

@@ -14,6 +14,7 @@ import (
 	"io"
 	"math/big"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -53,6 +54,7 @@ type (
 		Date     string   `xml:"ReqdExctnDt>Dt"`
 		Time     string   `xml:"ReqdExctnDt>DtTm"`
 		Debtor   []string `xml:"DbtrAcct>Prxy>Id"`
+		Bearer   []string `xml:"ChrgBr"`
 		Payments []credit `xml:"CdtTrfTxInf"`
 	}
 	credit struct {
@@ -60,6 +62,7 @@ type (
 		ID       []string `xml:"PmtId>EndToEndId"`
 		Amount   []money  `xml:"Amt>InstdAmt"`
 		Creditor []string `xml:"CdtrAcct>Prxy>Id"`
+		Bearer   []string `xml:"ChrgBr"`
 	}
 	money struct {
 		Currency string `xml:"Ccy,attr"`
@@ -90,7 +93,8 @@ func IsOrigin(origin, messageID string) bool {
 	return strings.HasPrefix(origin, fmt.Sprintf("%.35q of ", messageID))
 }
 
-// ReadPain001 takes versions 09 to 12. It refuses the whole if any part is for a day that has not come.
+// ReadPain001 takes versions 09 to 12. It refuses the whole if any part is for a day that has not come. The zone of now is the payer's,
+// for a file that does not show it. It may be UnknownZone.
 func ReadPain001(data []byte, now time.Time) (*Order, error) {
 	document, err := decodePain(data)
 	if err != nil {
@@ -103,7 +107,7 @@ func ReadPain001(data []byte, now time.Time) (*Order, error) {
 	order, text := &Order{ID: strings.TrimSpace(head.ID), Origins: map[string]string{}}, bytes.NewBufferString("to,amount,memo,ref\n")
 	rows, line, all := csv.NewWriter(text), 2, []credit(nil)
 	for i, b := range document.Batches {
-		debtor, err := b.check(now)
+		debtor, err := b.check(now, strings.TrimSpace(head.Created))
 		if err == nil && i > 0 && debtor != order.Debtor {
 			err = errors.New("it is from another account than the first; give each account a file of its own")
 		}
@@ -149,16 +153,50 @@ func decodePain(data []byte) (document pain, err error) {
 	return document, nil
 }
 
-func (b *batch) check(now time.Time) (debtor ledger.Key, _ error) {
+func (b *batch) check(now time.Time, created string) (debtor ledger.Key, _ error) {
 	if b.Method != "TRF" {
 		return debtor, fmt.Errorf("its PmtMtd is %.8q, and only TRF can be paid", b.Method)
-	}
-	if due, isTime := parseTime(b.date(), now.Location()); !isTime {
-		return debtor, errors.New("it has no date in ReqdExctnDt")
-	} else if due.After(now) {
-		return debtor, fmt.Errorf("it is to be paid on %s, so send it then", b.date())
+	} else if err := cmp.Or(b.checkDue(now, created), checkBearer(b.Bearer)); err != nil {
+		return debtor, err
 	}
 	return address("DbtrAcct", b.Debtor)
+}
+
+// UnknownZone stands for any. It is where each day begins last.
+var UnknownZone = time.FixedZone("unknown", -12*60*60)
+
+// checkDue takes a date with no zone for the payer's. The time of the file's making shows that zone, unless it has none or is in UTC, as
+// programs write it anywhere. With no zone known, the date must have come everywhere, or where the file was made.
+func (b *batch) checkDue(now time.Time, created string) error {
+	zone := now.Location()
+	if made, err := time.Parse(time.RFC3339, created); err == nil && !strings.HasSuffix(created, "Z") {
+		_, offset := made.Zone()
+		zone = time.FixedZone("", offset)
+	}
+	due, isTime := parseTime(b.date(), zone)
+	if !isTime {
+		return errors.New("it has no date in ReqdExctnDt")
+	} else if !due.After(now) {
+		return nil
+	}
+	dueInUTC, _ := parseTime(b.date(), time.UTC)
+	if zone != UnknownZone || dueInUTC.Equal(due) || dueInUTC.Sub(now) > 14*time.Hour {
+		return fmt.Errorf("it is to be paid on %s, so send it then", b.date())
+	} else if made, isTime := parseTime(created, time.UTC); isTime && !made.Before(dueInUTC) {
+		return nil
+	}
+	return fmt.Errorf("it is to be paid on %s, which has not come everywhere, and neither the file nor this machine has the payer's time zone. "+
+		"Name it, as with TZ=America/Mexico_City or TZ=UTC, or send it then", b.date())
+}
+
+// checkBearer takes the codes of who bears the charges. Under SHAR and SLEV the debtor bears those of sending, and there are no others.
+func checkBearer(codes []string) error {
+	for _, code := range codes {
+		if code = strings.TrimSpace(code); !slices.Contains([]string{"DEBT", "SHAR", "SLEV"}, code) {
+			return fmt.Errorf("its ChrgBr is %.8q, but the payer bears every fee here. Write DEBT, and lower the amounts if the payees are to bear the fees", code)
+		}
+	}
+	return nil
 }
 
 func (b *batch) date() string { return strings.TrimSpace(cmp.Or(b.Time, b.Date)) }
@@ -191,7 +229,7 @@ func (c *credit) row() ([]string, error) {
 		return nil, errors.New("a payment needs one InstdAmt, such as 12.50, with its Ccy")
 	}
 	to, err := address("CdtrAcct", c.Creditor)
-	if err != nil {
+	if err := cmp.Or(err, checkBearer(c.Bearer)); err != nil {
 		return nil, err
 	}
 	// XML has no separator for thousands, so 1.200 must not look as if it might have one.
