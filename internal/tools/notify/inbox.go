@@ -194,7 +194,9 @@ func (in inbox) oldest() (time.Time, error) {
 }
 
 // put dates a change by this machine's clock.
-func (in inbox) put(change *pebble.Batch) error { return in.putAt(time.Now(), readUptime().inName(), change) }
+func (in inbox) put(change *pebble.Batch) error {
+	return in.putAt(time.Now(), readUptime().inName(), change)
+}
 
 // putAt numbers a change above all that wait. Changes that are put at the same time may share a number, and go in any order.
 func (in inbox) putAt(date time.Time, by string, change *pebble.Batch) error {
