@@ -4,19 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/choice"
 	"github.com/tallyport/quillway/client/internal/decision"
 )
 
 // maxDoublings of a request's time allow for a link 32 times slower than expected.
 const maxDoublings = 5
-
-// manyFailures in a row give the longest pause, at any interval.
-const manyFailures = 10
 
 // maxHolds bounds how often a call doubles the time that it gives a gateway which takes blocks in late.
 const maxHolds = 3
@@ -49,7 +46,7 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 	order := []int{c.placeOf(first)} // of this round's gateways
 	lost := c.newSoundings(ctx)
 	defer lost.end()
-	for laps, inOutage := 0, false; ctx.Err() == nil; {
+	for laps := 0; ctx.Err() == nil; {
 		place := len(round.Replies)
 		if place == len(order) {
 			order = append(order, c.choice.After(order...))
@@ -57,13 +54,20 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 		if k.sounding = nil; place > 0 && k.doublings == 0 && (r.goal == decision.ProveAbsent || r.oldProofWillDo) {
 			k.sounding, k.mayLeave = lost.of(order), r.mayLeaveLost(round)
 		}
-		if mayHedge {
-			a, isHedge := k.tryHedged(ctx, first)
-			if attempts[place], mayHedge = a, false; isHedge {
-				return a.body, nil
-			}
+		var isHedge bool
+		if mayHedge && laps == 0 && k.sounding == nil {
+			attempts[place], isHedge = k.tryHedged(ctx, order, func() {
+				if mayHedge = false; slices.ContainsFunc(round.Replies, isAbsent) {
+					lost.sound(order[:place], true)
+				}
+			})
 		} else {
 			attempts[place] = k.try(ctx, c.config.Gateways[order[place]])
+		}
+		if isHedge { // the late gateway has its chance beside all the others
+			if order[place] = slices.Index(c.config.Gateways, attempts[place].gateway); attempts[place].Kind != decision.Good {
+				lost.sound(order, true)
+			}
 		}
 		if attempts[place].err != nil && ctx.Err() != nil {
 			c.noteDeadline(ctx, first, order[place])
@@ -72,22 +76,21 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 		round.Replies, round.Overdue = append(round.Replies, attempts[place].Reply), k.isOverdue(began, attempts[:place+1])
 		switch action, believed := decision.Next(r.goal, round); action {
 		case decision.AskNext:
-			// Reads pile up in an outage. If each kept asking every gateway, they would take the time that payments need.
-			if inOutage && attempts[place].isUnvouched() {
-				c.pause(ctx, laps+place)
-			}
+			k.restAfter(ctx, attempts[place])
 		case decision.AskAgain:
 			round.Replies = round.Replies[:place]
 		case decision.Fail:
 			return nil, k.verdict(attempts, believed)
 		case decision.Accept:
 			if k.stillHolds(attempts[believed]) {
-				c.turn(first, order[believed])
+				if !k.outage.HasRested() {
+					c.turn(first, order[believed])
+				}
 				return attempts[believed].body, nil
 			}
 			fallthrough
 		case decision.Pause:
-			inOutage = showOutage(attempts)
+			k.outage.IsEverywhere = showOutage(attempts)
 			c.pause(ctx, laps)
 			first, round.Replies, laps = c.preferred.Load(), nil, laps+1
 			order = []int{c.placeOf(first)}
@@ -95,6 +98,8 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 	}
 	return nil, unanswered(ctx, k.last)
 }
+
+func isAbsent(reply decision.Reply) bool { return reply.Kind == decision.Absent }
 
 // beginSurvey has a survey that is due run beside the call, or in its place if it can give the reply. That is then the one with
 // the highest block, which no other gateway can have overtaken. It returns nil if the call must ask for itself.
@@ -144,6 +149,7 @@ type caller[T any] struct {
 	// sounding is that of the next try's gateway, if it is lost. MayLeave says that the round need not wait for its end.
 	sounding *sounding
 	mayLeave bool
+	outage   choice.Outage
 }
 
 // An attempt is one request to one gateway, and what came of it.
@@ -324,11 +330,8 @@ func IsNotFound(err error) bool {
 	return ok && problem.Code == api.CodeNotFound
 }
 
-// pause is backoff with jitter. It begins at half a block interval, or less. It waits longer after each failure in a row, up to
-// half of Config.Patience, so that the clients of a gateway that comes back do not all arrive together.
 func (c *Client) pause(ctx context.Context, failures int) {
-	longest := min(min(c.config.Patience/32, c.interval()/2)<<min(failures, manyFailures), c.config.Patience/2)
-	sleep(ctx, longest/2+rand.N(longest/2+1))
+	sleep(ctx, choice.Backoff(failures, c.config.Patience, c.interval()))
 }
 
 // sleep reports false if ctx ends first.

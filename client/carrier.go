@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/choice"
 	"github.com/tallyport/quillway/client/internal/once"
 )
 
@@ -96,7 +97,7 @@ func (c *carrier) attempt(whole context.Context) (isQuick bool) {
 		case <-ctx.Done():
 		}
 	case len(c.pending) > 0: // nothing can be sent, but another machine may yet decide them
-		c.client.pause(ctx, manyFailures)
+		c.client.pause(ctx, choice.ManyFailures)
 		if c.tryRefresh(ctx, time.Now()) == nil {
 			c.lookAt(ctx, c.pending)
 		}

@@ -4,30 +4,32 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/choice"
+	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/ledger"
 )
 
 // whenLate returns a channel that gets the gateway to which a posting should go too, or else nil. Only its first wait may be
 // hedged. After that the sender moves from gateway to gateway, or sits out a stall.
-func (r *route) whenLate(ctx context.Context, at *stop, t *ticket) <-chan int {
+func (r *route) whenLate(ctx context.Context, at *stop, t *ticket, sentAt time.Time, refused []int) <-chan int {
 	c := r.client
-	p := choice.Posting{Gateway: c.placeOf(at.gateway), Transfers: len(t.transfers), Interval: c.interval(), SentAt: time.Now()}
+	p := choice.Posting{Gateway: c.placeOf(at.gateway), Transfers: len(t.transfers), Interval: c.interval(), SentAt: sentAt, Refused: refused}
 	isLinkSlow := t.queue.portion.of(api.MaxBatch) < api.MaxBatch
 	if !t.wait || t.misses > 0 || !c.choice.MayHedge(p) || p.IsLarge() && isLinkSlow {
 		return nil
 	}
-	p.Ask = func(ctx context.Context, gateway int) (choice.Status, bool) {
+	p.Ask = func(ctx context.Context, gateway int, q choice.Question) (choice.Status, bool) {
 		if gateway != p.Gateway && c.queues[gateway].isCongested() {
 			return choice.Status{}, false
 		}
-		return c.askStatus(ctx, gateway)
+		return c.askStatus(ctx, gateway, q)
 	}
 	p.IsHeldBack = func(late time.Duration) bool { return !r.claimHedge(ctx, at, t, p.SentAt, late) }
-	p.OnStall = func(height uint64) { r.noteStall(at, 1, height) }
+	p.OnStall = func(height uint64) { r.noteStall(at, choice.StallAt(height)) }
 	second := make(chan int, 1)
 	timer := time.AfterFunc(c.choice.FirstLook(p), func() {
 		if gateway, ok := c.choice.Second(ctx, p); ok {
@@ -65,48 +67,51 @@ func (a answer) onlyWaits() bool {
 
 var errOutrun = errors.New("another gateway has answered first")
 
-// tryHedged is a call's first try at a read. If that is late it asks elsewhere too, and returns that attempt if it is good.
-// A liar there can cut the first gateway short, but only this once.
-func (k *caller[T]) tryHedged(whole context.Context, first uint64) (_ attempt[T], isHedge bool) {
-	c, r, late := k.client, k.request, choice.LateRead
-	if r.oldProofWillDo {
-		late = choice.LateOldRead
-	}
+// tryHedged is a read's try at the last gateway in order. If that is late it asks elsewhere too, and returns that attempt if it is
+// good, or says that there is no such account. A liar there can cut the late gateway short, so a call does this only once.
+func (k *caller[T]) tryHedged(whole context.Context, order []int, onLate func()) (_ attempt[T], isHedge bool) {
+	c, r, place := k.client, k.request, order[len(order)-1]
 	ctx, cancel := context.WithCancelCause(whole)
 	defer cancel(nil)
-	ask := func(ctx context.Context, gateway int) (attempt[T], bool) {
+	read := choice.Read[attempt[T]]{Tried: slices.Clone(order), Late: choice.LateRead, IsBalance: r.account != nil, Ask: c.askStatus}
+	if r.oldProofWillDo {
+		read.Late = choice.LateOldRead
+	}
+	read.Try = func(ctx context.Context, gateway int) (attempt[T], bool) {
 		a := attempt[T]{gateway: c.config.Gateways[gateway], body: new(T)}
 		a.stamp, a.err = c.askStamped(ctx, a.gateway, r, a.body)
 		_, isProblem := errors.AsType[*api.Problem](a.err)
 		return a, a.err == nil || isProblem
 	}
-	var next int
+	read.IsPutOff = func(a attempt[T]) bool { return a.stamp.stale != nil || classify(a.err).Kind == decision.Busy }
 	var second attempt[T]
-	timer := time.AfterFunc(late, func() {
-		if !c.choice.MayHedgeRead(ctx, c.placeOf(first), r.account != nil, c.askStatus) {
-			return
-		}
-		if gateway, a, ok := choice.Race(ctx, c.choice, c.placeOf(first), late, ask); ok && a.err == nil && a.stamp.stale == nil {
-			next, second = gateway, a
+	var turnedLate sync.Once
+	timer := time.AfterFunc(read.Late, func() {
+		turnedLate.Do(onLate)
+		if _, a, ok := choice.Elsewhere(ctx, c.choice, read); ok && a.err == nil {
+			second = a
 			cancel(errOutrun)
 		}
 	})
 	k.request.onReply = func() { // a wait for the survey, or for the rest of a long reply, is not the gateway's silence
-		if timer.Stop() {
+		if timer.Stop() && len(order) == 1 {
 			c.choice.NoteOnTime()
 		}
 	}
-	a := k.try(ctx, c.queueOf(first).gateway)
+	a := k.try(ctx, c.config.Gateways[place])
 	k.request.onReply()
+	turnedLate.Do(func() {}) // so onLate has ended, or never begins
 	if a.err == nil || !errors.Is(context.Cause(ctx), errOutrun) {
 		return a, false
 	}
 	delete(k.failures, a.gateway)
-	if k.last = nil; k.check(second.body, second.stamp) != nil {
+	k.last, second.err = nil, k.check(second.body, second.stamp)
+	switch second.Reply = classify(second.err); {
+	case second.Kind == decision.Good:
+		_ = c.report(whole, a.gateway, errOutrun) // the call goes on without it
+	case second.Kind != decision.Absent || r.goal != decision.ProveAbsent:
 		return k.try(whole, a.gateway), false
 	}
-	_ = c.report(whole, a.gateway, errOutrun) // the call goes on without it
-	c.choice.NoteLost(c.placeOf(first))
-	c.turn(first, next)
+	c.choice.NoteLost(place)
 	return second, true
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -195,5 +196,135 @@ func TestOnASlowNetworkOnlyAPaymentAtALostGatewayIsSentTwice(t *testing.T) {
 		}
 		freeze(gateways[:3])
 		require.Less(r, timed(func() { r.pays(wallet, five) }), 2*time.Second)
+	})
+}
+
+func TestGatewaysThatHaveOnlyJustFrozenHoldUpAnUnknownAccountOnce(t *testing.T) {
+	for region := range fiveRegions {
+		inRegions(t, fiveRegions, func(r *rig, c *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
+			freeze(gateways[3*region:][:3])
+			var unknown *client.UnknownAccountError
+			require.Less(r, timed(func() {
+				_, err := c.Account(r.minute(), dev(1<<30))
+				require.ErrorAs(r, err, &unknown)
+			}), 5900*time.Millisecond)
+			require.Len(r, unknown.Unanswered, 3)
+		})
+	}
+}
+
+func TestASecondGatewayThatDeniesAnAccountLeavesTheFirstItsChance(t *testing.T) {
+	inRegions(t, fiveRegions, func(r *rig, c *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
+		for _, g := range gateways[1:] {
+			g.Play(clienttest.Saying(map[string]any{shop.String(): api.Account{Height: 1 << 30}}))
+		}
+		gateways[0].Play(delayed(3 * time.Second))
+		require.EqualValues(r, clienttest.Opening, must(c.Account(r.minute(), shop)).Balance)
+	})
+}
+
+// but plays a trick on every request except those for the status.
+func but(trick clienttest.Trick) clienttest.Trick {
+	return func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+		return request.URL.Path != "/v1/status" && trick(w, request, honest)
+	}
+}
+
+func TestARequestThatItsSecondGatewayRefusesGoesToAThird(t *testing.T) {
+	for name, request := range map[string]func(*rig, *client.Client, *client.Wallet){
+		"a read":    func(r *rig, c *client.Client, _ *client.Wallet) { must(c.Account(r.minute(), shop)) },
+		"a payment": func(r *rig, _ *client.Client, wallet *client.Wallet) { r.pays(wallet, five) },
+	} {
+		for _, code := range []string{api.CodeOverloaded, api.CodeCatchingUp} {
+			inRegions(t, fiveRegions, func(r *rig, c *client.Client, wallet *client.Wallet, gateways []*clienttest.Gateway) {
+				freeze(gateways[:3])
+				for _, g := range gateways[3:6] {
+					g.Play(but(always(refusing(code, "1"))))
+				}
+				require.Less(r, timed(func() { request(r, c, wallet) }), 2*time.Second, name)
+			})
+		}
+	}
+}
+
+func TestAReadIsHedgedAfterItsFirstGatewayHasFailed(t *testing.T) {
+	inRegions(t, fiveRegions, func(r *rig, c *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
+		freeze(gateways[1:3])
+		gateways[0].Play(always(refusing(api.CodeCatchingUp, "1")))
+		require.Equal(r, 720*time.Millisecond, timed(func() { must(c.Account(r.minute(), shop)) }))
+	})
+}
+
+func TestAReadAtALostGatewayIsAnsweredSoonAfterTheRestRecover(t *testing.T) {
+	inRegions(t, fiveRegions, func(r *rig, c *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
+		freeze(gateways[:3])
+		for _, g := range gateways[3:] {
+			g.Play(always(refusing(api.CodeOverloaded, "1")))
+			time.AfterFunc(1500*time.Millisecond, func() { g.Play(nil) })
+		}
+		require.Less(r, timed(func() { must(c.Account(r.minute(), shop)) }), 2200*time.Millisecond)
+	})
+}
+
+// A gateway asks the signers before it answers a request that has no token, which takes long across the world.
+func TestARefusedRequestGoesNoFurtherWhileItsFirstGatewayIsOnlyBusy(t *testing.T) {
+	inRegions(t, fiveRegions, func(r *rig, c *client.Client, wallet *client.Wallet, gateways []*clienttest.Gateway) {
+		gateways[0].Play(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			isProbe := request.URL.Path == "/v1/status" && request.Header.Get(api.SeenHeader) != ""
+			return !isProbe && delayed(3*time.Second)(w, request, honest)
+		})
+		var refused atomic.Int64
+		for _, g := range gateways[1:] {
+			g.Play(but(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+				refused.Add(1)
+				refusing(api.CodeOverloaded, "1")(w, request)
+				return true
+			}))
+		}
+		r.pays(wallet, five)
+		require.EqualValues(r, 1, refused.Load())
+		must(c.Account(r.minute(), shop))
+		require.EqualValues(r, 2, refused.Load())
+	})
+}
+
+func TestAReadSitsOutAStallAndLeavesItsWalletWhereItWas(t *testing.T) {
+	inRegions(t, fiveRegions, func(r *rig, c *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
+		for _, g := range gateways {
+			g.Play(inAStall(atOne))
+			time.AfterFunc(10*time.Second, func() { g.Play(nil) })
+		}
+		before := heardBy(gateways)
+		require.Less(r, timed(func() { must(c.Account(r.minute(), shop)) }), 14*time.Second)
+		require.LessOrEqual(r, heardBy(gateways)-before, 8)
+		before = len(gateways[0].Heard())
+		must(c.Account(r.minute(), shop))
+		require.Len(r, gateways[0].Heard(), before+1)
+	})
+}
+
+func TestAReadGoesPastCutOffGatewaysAtOnce(t *testing.T) {
+	inRegions(t, fiveRegions, func(r *rig, c *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
+		cutOff := api.NewProblem(api.CodeBehind, "no")
+		cutOff.CutOff = true
+		for _, g := range gateways[:14] {
+			g.Play(always(func(w http.ResponseWriter, _ *http.Request) { clienttest.Reply(w, cutOff) }))
+		}
+		require.Equal(r, 215*time.Millisecond, timed(func() { must(c.Account(r.minute(), shop)) }))
+	})
+}
+
+func TestAPaymentAsksSeldomAfterALongStall(t *testing.T) {
+	inRegions(t, fiveRegions, func(r *rig, c *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
+		gateways[0].Play(inAStall(atOne))
+		for _, g := range gateways[1:] {
+			g.Play(always(func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set(api.StaleHeader, api.Stale{Height: 1, Age: 5 * time.Second}.String())
+				clienttest.Reply(w, api.Status{})
+			}))
+		}
+		before := heardBy(gateways[1:])
+		must(c.Submit(r.within(7*time.Second), []ledger.Transfer{r.sign(1, ledger.Payment{To: shop, Amount: 1})}, client.Options{}))
+		require.LessOrEqual(r, heardBy(gateways[1:])-before, 2)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/choice"
 	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -42,7 +43,7 @@ type stop struct {
 	// Of the oldest posting that was lately seen in an open request here: when its call began, and when it was seen.
 	// The route's lock guards them.
 	oldest, seenAt time.Time
-	stall          stall
+	stall          choice.Stall
 	hedging        context.Context // of the posting that may be hedged
 }
 
@@ -126,7 +127,7 @@ func (r *route) countMiss(at *stop) (mustMove bool) {
 // or while another has lately agreed that the chain has stopped.
 func (r *route) noteCutShort(ctx context.Context, at *stop) {
 	r.mu.Lock()
-	served, isNew, isStalled := r.lately(r.servedAt), r.lately(at.began), time.Since(at.stall.confirmedAt) < longestStay*r.client.config.Patience
+	served, isNew, isStalled := r.lately(r.servedAt), r.lately(at.began), time.Since(at.stall.ConfirmedAt) < longestStay*r.client.config.Patience
 	r.mu.Unlock()
 	if !served && isNew {
 		r.client.noteDeadline(ctx, at.gateway, r.client.placeOf(at.gateway))
@@ -143,7 +144,7 @@ const longestStay = 15
 func (r *route) hasOutstayed(at *stop, p posting) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return min(time.Since(at.began), time.Since(at.stall.confirmedAt), time.Since(p.since)) >= longestStay*r.client.config.Patience
+	return min(time.Since(at.began), time.Since(at.stall.ConfirmedAt), time.Since(p.since)) >= longestStay*r.client.config.Patience
 }
 
 // bearsOverload reports whether to wait for a gateway that has no room. A lone transfer has nothing to keep together,
@@ -256,15 +257,17 @@ func (r *route) postAt(ctx context.Context, at *stop, p posting) (answer, *stop,
 	defer q.leave(t)
 	patience := time.NewTicker(c.config.Patience)
 	defer patience.Stop()
-	late := r.whenLate(ctx, at, t)
+	late := r.whenLate(ctx, at, t, began, nil)
+	isFirstWait := late != nil
 	var second int
+	var refused []int
 	var hedge *ticket
 	var hedgeAnswered chan struct{}
 	for {
 		select {
 		case <-t.answered:
 			a, err := t.answer()
-			if late != nil && len(a.receipts) > 0 {
+			if isFirstWait && len(a.receipts) > 0 {
 				c.choice.NoteConfirmed(time.Since(began))
 			}
 			if hedgeAnswered == nil || err == nil && !a.onlyWaits() {
@@ -283,7 +286,10 @@ func (r *route) postAt(ctx context.Context, at *stop, p posting) (answer, *stop,
 			hedgeAnswered = hedge.answered
 			defer hedge.queue.leave(hedge)
 		case <-hedgeAnswered:
-			if a, err := hedge.answer(); err == nil && a.proves(c.Genesis().ChainID(), p.transfers) {
+			if a, err := hedge.answer(); err != nil {
+				refused = append(refused, second)
+				late = r.whenLate(ctx, at, t, began, refused)
+			} else if a.proves(c.Genesis().ChainID(), p.transfers) {
 				c.choice.NoteLost(c.placeOf(at.gateway))
 				r.moveTo(at, second)
 				return a, at, nil

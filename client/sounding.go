@@ -6,14 +6,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyport/quillway/client/choice"
 	"github.com/tallyport/quillway/client/internal/decision"
 )
 
 // A read of an account that finds no good answer comes at last to the gateways that are lost, and each could take a whole Patience. So once its
 // first try has failed, it asks them all for their status, side by side. One that answers is then asked as any other. One that
 // stays silent for a Patience has had its chance.
-
-var anyStatus = request{path: "/v1/status", tokenless: true}.allowingStale()
+//
+// It takes every gateway's word to call an account unknown. So when one is late with that, all that are left are sounded.
 
 // A sounding is one such question.
 type sounding struct {
@@ -21,39 +22,48 @@ type sounding struct {
 	done    chan struct{}
 	silence error // is set before done is closed, unless the gateway has answered or refused the connection
 	isSpent bool
+	isWide  bool // the gateway was not known to be lost
 }
 
 // soundings are those of one call, by the gateway's place.
 type soundings struct {
 	client *Client
 	ctx    context.Context
-	open   map[int]*sounding
 	end    context.CancelFunc
+	open   map[int]*sounding
 }
 
 func (c *Client) newSoundings(ctx context.Context) *soundings {
 	ctx, end := context.WithCancel(ctx)
-	return &soundings{c, ctx, map[int]*sounding{}, end}
+	return &soundings{client: c, ctx: ctx, open: map[int]*sounding{}, end: end}
 }
 
-// of sounds the lost gateways that a round has not tried yet. It returns the sounding of the last in order, if that one is lost.
+// of sounds the lost gateways that a round has not tried yet. It returns the sounding of the last in order, if that has one.
 func (all *soundings) of(order []int) *sounding {
-	c, tried := all.client, order[:len(order)-1]
+	all.sound(order[:len(order)-1], false)
+	return all.open[order[len(order)-1]]
+}
+
+// sound begins a sounding of each lost gateway that a round has not tried yet, or of all those.
+func (all *soundings) sound(tried []int, isWide bool) {
+	c := all.client
 	for place, gateway := range c.config.Gateways {
-		if !c.choice.IsLost(place) {
+		s, isLost := all.open[place], c.choice.IsLost(place)
+		if s != nil && !isLost && (!s.isWide || s.isSpent) {
+			s = nil
 			delete(all.open, place)
-		} else if s := all.open[place]; (s == nil || s.isSpent) && !slices.Contains(tried, place) {
-			s := &sounding{began: time.Now(), done: make(chan struct{})}
+		}
+		if (isLost || isWide) && (s == nil || s.isSpent) && !slices.Contains(tried, place) {
+			s := &sounding{began: time.Now(), done: make(chan struct{}), isWide: !isLost}
 			all.open[place] = s
 			go func() {
 				defer close(s.done)
-				if _, err := c.exchange(all.ctx, gateway, anyStatus, new(struct{})); errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, errSlowReply) {
+				if _, err := c.exchange(all.ctx, gateway, statusRequests[choice.AtOnce], new(struct{})); errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, errSlowReply) {
 					s.silence = err
 				}
 			}()
 		}
 	}
-	return all.open[order[len(tried)]]
 }
 
 // mayLeaveLost reports whether a round can do without the gateways that stay silent: another round will follow, or an old proof will do.

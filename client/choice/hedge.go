@@ -2,6 +2,7 @@ package choice
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -33,11 +34,23 @@ const (
 type Status struct {
 	IsStale bool          // no quorum vouches for it
 	Height  uint64        // if it is stale
+	Age     time.Duration // for how long it has been
 	Backlog time.Duration // how long its oldest transfer has waited
 }
 
+// A Question is one of two ways to ask for a Status.
+type Question uint8
+
+const (
+	// Vouched has the gateway ask the signers first, so it shows a stall from its beginning. Across the world that takes
+	// about silentAfter.
+	Vouched Question = iota
+	// AtOnce carries api.LeastToken, so a gateway that is well answers with no wait.
+	AtOnce
+)
+
 // An Asker gets a gateway's Status, or reports within about a second that it has not.
-type Asker func(ctx context.Context, gateway int) (Status, bool)
+type Asker func(ctx context.Context, gateway int, q Question) (Status, bool)
 
 // NoteConfirmed takes how long a payment waited at its first gateway.
 func (c *Choice) NoteConfirmed(took time.Duration) {
@@ -88,6 +101,8 @@ type Posting struct {
 	Interval  time.Duration // between blocks
 	SentAt    time.Time
 	Ask       Asker
+	// Refused has the gateways that would not take it as a hedge. It goes to another only if its first is lost.
+	Refused []int
 	// IsHeldBack, if set, is the wallet's own reason to send no hedge just now. It is given the wait that counts as late.
 	IsHeldBack func(late time.Duration) bool
 	// OnStall, if set, is told once that another gateway has no quorum, and of its height.
@@ -97,14 +112,19 @@ type Posting struct {
 // IsLarge reports whether the posting is dear to send twice.
 func (p Posting) IsLarge() bool { return p.Transfers > maxHedged }
 
-// MayHedge reports whether a posting can get a second gateway at all.
+// MayHedge reports whether a posting can get a further gateway at all.
 func (c *Choice) MayHedge(p Posting) bool {
-	return len(c.gateways) > 1 && (!p.IsLarge() || p.Interval < quickInterval)
+	return 1+len(p.Refused) < c.longestLap(1) && (!p.IsLarge() || p.Interval < quickInterval)
 }
+
+// longestLap bounds the gateways that a late request has been to, if it had tried so many before.
+func (c *Choice) longestLap(tried int) int { return min(tried+maxAsked, len(c.gateways)) }
 
 // FirstLook is how long after a posting was sent Second should be called.
 func (c *Choice) FirstLook(p Posting) time.Duration {
-	if p.IsLarge() {
+	if len(p.Refused) > 0 {
+		return 0
+	} else if p.IsLarge() {
 		return c.lateAfter(p.Interval) - silentAfter
 	}
 	return c.lateAfter(p.Interval) - min(c.trip(c.best([]int{p.Gateway}, true)), maxLead)
@@ -119,7 +139,7 @@ func (c *Choice) Second(ctx context.Context, p Posting) (gateway int, ok bool) {
 	var isRationed bool
 	for {
 		if p.IsHeldBack == nil || !p.IsHeldBack(late) {
-			if isRationed = !p.IsLarge() && c.spend(); isRationed || c.findsLost(ctx, p.Gateway, p.Ask) {
+			if isRationed = len(p.Refused) == 0 && !p.IsLarge() && c.spend(); isRationed || c.findsLost(ctx, p.Gateway, p.Ask) {
 				break
 			}
 		}
@@ -129,16 +149,16 @@ func (c *Choice) Second(ctx context.Context, p Posting) (gateway int, ok bool) {
 	}
 	for s := (Status{}); ; {
 		if ok && !s.IsStale {
-			s, ok = p.Ask(ctx, gateway)
+			s, ok = p.Ask(ctx, gateway, Vouched)
 		} else {
-			gateway, s, ok = c.seek(ctx, p)
+			gateway, s, ok = c.seek(ctx, p, !s.IsStale)
 		}
 		pause := time.Since(p.SentAt)
 		switch {
 		case !ok:
 		case s.IsStale:
 			c.NoteLost(gateway) // it may be alone in that
-			if isRationed = false; p.OnStall != nil {
+			if isRationed, pause = false, max(pause, min(s.Age, longestStallPause)); p.OnStall != nil {
 				p.OnStall(s.Height)
 				p.OnStall = nil
 			}
@@ -157,32 +177,69 @@ func (c *Choice) Second(ctx context.Context, p Posting) (gateway int, ok bool) {
 	}
 }
 
-// seek races for a second gateway's status. It asks a neighbour of the first too, which wins only by showing that it is well.
+// seek races for a second gateway's status. It may ask a neighbour of the first too, which wins only by showing that it is well.
 // So the loss of one gateway costs no trip to another region.
-func (c *Choice) seek(ctx context.Context, p Posting) (int, Status, bool) {
+func (c *Choice) seek(ctx context.Context, p Posting, withNeighbour bool) (int, Status, bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	well := make(chan Status, 1)
+	lap := append(slices.Clone(p.Refused), p.Gateway)
+	ask := func(ctx context.Context, gateway int) (Status, bool) { return p.Ask(ctx, gateway, Vouched) }
 	near, ok := c.neighbour(p.Gateway)
-	if ok && near != c.best([]int{p.Gateway}, true) {
+	if ok && withNeighbour && !slices.Contains(lap, near) && near != c.best(lap, true) {
 		go func() {
-			if s, ok := p.Ask(ctx, near); ok && !s.IsStale && s.Backlog <= expectedWait(p.Interval) {
+			if s, ok := ask(ctx, near); ok && !s.IsStale && s.Backlog <= expectedWait(p.Interval) {
 				well <- s
 				cancel()
 			}
 		}()
 	}
-	gateway, s, ok := Race(ctx, c, p.Gateway, silentAfter, p.Ask)
+	gateway, s, ok := race(ctx, c, lap, silentAfter, ask)
 	if len(well) > 0 {
 		return near, <-well, true
 	}
 	return gateway, s, ok
 }
 
-// MayHedgeRead reports whether a read that is late at a gateway may go to others. Only a balance is cheap enough to be read twice
-// while that gateway is well.
-func (c *Choice) MayHedgeRead(ctx context.Context, gateway int, isBalance bool, ask Asker) bool {
-	return isBalance && c.spend() || c.findsLost(ctx, gateway, ask)
+// A Read is one that has become late at a gateway.
+type Read[T any] struct {
+	Tried []int         // the last is that one
+	Late  time.Duration // after which it did
+	// IsBalance says that it is cheap enough to be read twice while that gateway is well.
+	IsBalance bool
+	Ask       Asker
+	// Try makes the read at another gateway, and reports whether that has answered at all.
+	Try func(ctx context.Context, gateway int) (T, bool)
+	// IsPutOff reports whether an answer is stale, or a refusal that may pass.
+	IsPutOff func(T) bool
+}
+
+// Elsewhere returns another gateway's answer to a late read, unless ctx ends first. If that one puts it off, others are asked only
+// while the late one is lost: a few in a row, and again after pauses that are no shorter than a Retry-After.
+func Elsewhere[T any](ctx context.Context, c *Choice, r Read[T]) (gateway int, reply T, ok bool) {
+	const leastPause = time.Second
+	if len(r.Tried) == len(c.gateways) {
+		return 0, reply, false
+	}
+	late, isRationed := r.Tried[len(r.Tried)-1], r.IsBalance && c.spend()
+	if !isRationed && !c.findsLost(ctx, late, r.Ask) {
+		return 0, reply, false
+	}
+	for lap, pause := slices.Clone(r.Tried), leastPause; ; isRationed = false {
+		if gateway, reply, ok = race(ctx, c, lap, r.Late, r.Try); !ok || !r.IsPutOff(reply) {
+			return gateway, reply, ok
+		}
+		if isRationed && !c.findsLost(ctx, late, r.Ask) {
+			return 0, reply, false
+		}
+		if lap = append(lap, gateway); len(lap) == c.longestLap(len(r.Tried)) {
+			sleep(ctx, pause)
+			lap, pause = lap[:len(r.Tried)], 2*pause
+		}
+		if !c.IsLost(late) {
+			return 0, reply, false
+		}
+	}
 }
 
 // findsLost reports whether a gateway fails to show soon that it is well. Requests that are late together share one question.
@@ -199,7 +256,7 @@ func (c *Choice) findsLost(ctx context.Context, gateway int, ask Asker) bool {
 	if isFirst {
 		c.NoteLost(gateway)
 		go func() { // it outlasts the limit, so that a gateway which is only slow is not lost for long
-			if s, ok := ask(ctx, gateway); ok && s.IsStale {
+			if s, ok := ask(ctx, gateway, AtOnce); ok && s.IsStale {
 				c.NoteLost(gateway)
 			} else if ok {
 				c.NoteAnswer(gateway)
@@ -209,9 +266,9 @@ func (c *Choice) findsLost(ctx context.Context, gateway int, ask Asker) bool {
 	return sleep(ctx, time.Until(due)) && c.IsLost(gateway)
 }
 
-// Race asks the gateway that is least likely to share the fate of one that is late. If that fails, or is silent for its round trip
+// race asks the gateway that is least likely to share the fate of those of a lap. If that fails, or is silent for its round trip
 // and so much more, it asks another too. The first answer wins.
-func Race[T any](ctx context.Context, c *Choice, late int, more time.Duration, ask func(context.Context, int) (T, bool)) (gateway int, reply T, ok bool) {
+func race[T any](ctx context.Context, c *Choice, lap []int, more time.Duration, ask func(context.Context, int) (T, bool)) (gateway int, reply T, ok bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -219,10 +276,10 @@ func Race[T any](ctx context.Context, c *Choice, late int, more time.Duration, a
 		reply   T
 		ok      bool
 	}
-	lap, answers := []int{late}, make(chan answer, maxAsked)
+	lap, most, answers := slices.Clone(lap), c.longestLap(len(lap)), make(chan answer, maxAsked)
 	for open := 0; ctx.Err() == nil; {
 		var overdue <-chan time.Time
-		if len(lap) < min(1+maxAsked, len(c.gateways)) {
+		if len(lap) < most {
 			next := c.best(lap, true)
 			lap, open, overdue = append(lap, next), open+1, time.After(c.trip(next)+more)
 			go func() {

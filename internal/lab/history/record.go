@@ -99,8 +99,9 @@ type Try struct {
 	Answer
 	// IsRead marks a read that a shipped client made, perhaps on the way to a payment. It is only for the load's figures.
 	IsRead bool `json:"-"`
-	// MustRest marks a refusal for load that came with Retry-After. It is only for the load's retries.
-	MustRest bool `json:"-"`
+	// These are only for the load's retries. MustRest marks a refusal that came with Retry-After, IsSlow one from a gateway
+	// that takes blocks in late, and IsStale an answer that no quorum vouches for.
+	MustRest, IsSlow, IsStale bool `json:"-"`
 }
 
 // An Answer is what a gateway said. It has a Code, or else those of the other

@@ -6,11 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/choice"
 	"github.com/tallyport/quillway/internal/lab/history"
 )
 
-// A hedge is an errand's first try, and the second that the shipped clients add when that one is late. The first answer
+// A hedge is a try in a read's first lap or a payment's first wait, and the second that the shipped clients add when that one is late. The first answer
 // that is no failure is heard, or else the last.
 type hedge struct {
 	*run
@@ -25,7 +26,7 @@ type hedge struct {
 	cancel context.CancelFunc // ends the search for a second gateway
 }
 
-// tryHedged makes an errand's first try as a shipped client does.
+// tryHedged makes such a try as a shipped client does.
 func (r *run) tryHedged(ctx context.Context, e errand, way route, hear func(errand, *history.Try)) {
 	h := &hedge{run: r, way: way, first: way.pick(), sentUs: r.nowUs(), hear: hear, open: 1}
 	var timer *time.Timer
@@ -34,10 +35,13 @@ func (r *run) tryHedged(ctx context.Context, e errand, way route, hear func(erra
 		p := choice.Posting{Gateway: h.first.index, Transfers: len(e.open), Interval: time.Duration(r.interval.Load()) * time.Microsecond, SentAt: time.Now()}
 		if known := way.wallet.known(); known.MayHedge(p) {
 			records := slices.Clone(e.open)
-			timer = time.AfterFunc(known.FirstLook(p), func() { h.postAgain(ctx, p, records) })
+			timer = time.AfterFunc(known.FirstLook(p), func() { h.postAgain(ctx, h.searching(ctx), p, records) })
 		}
 	case *reading:
-		timer = time.AfterFunc(choice.LateRead, func() { h.readAgain(ctx, e.read, e.account) })
+		timer = time.AfterFunc(choice.LateRead, func() {
+			way.wallet.wasLate.Store(true)
+			h.readAgain(ctx, e.read, e.account)
+		})
 	}
 	r.attempt(ctx, e, way.home(), h.first, func(e errand, try *history.Try) {
 		if timer != nil {
@@ -60,19 +64,22 @@ func (h *hedge) searching(ctx context.Context) context.Context {
 	return ctx
 }
 
-func (h *hedge) postAgain(ctx context.Context, p choice.Posting, records []*history.Record) {
+func (h *hedge) postAgain(ctx, search context.Context, p choice.Posting, records []*history.Record) {
 	m := h.way.wallet.remember()
 	p.Ask, p.IsHeldBack = h.way.wallet.askStatus, func(late time.Duration) bool {
 		servedUs := m.servedUs.Load()
 		return m.preferred.Load() == int64(h.first.index) && servedUs > h.sentUs && h.nowUs()-servedUs < late.Microseconds()
 	}
-	second, ok := m.Second(h.searching(ctx), p)
+	p.OnStall = func(height uint64) { h.way.wallet.stall.Store(new(choice.StallAt(height))) }
+	second, ok := m.Second(search, p)
 	if !ok || !h.add() {
 		return
 	}
 	h.attempt(ctx, &submission{run: h.run, sender: h.way.wallet.owner, open: records, waits: true}, h.way.home(), h.gateways[second], func(e errand, try *history.Try) {
 		if h.takes(try) {
 			h.outrun(e, try, records...)
+		} else if p.Refused = append(p.Refused, second); search.Err() == nil && m.MayHedge(p) {
+			go h.postAgain(ctx, search, p, records)
 		}
 	})
 }
@@ -82,11 +89,9 @@ func (h *hedge) readAgain(ctx context.Context, record *history.Record, account u
 		reading *reading
 		try     history.Try
 	}
-	m, search := h.way.wallet.remember(), h.searching(ctx)
-	if !m.MayHedgeRead(search, h.first.index, true, h.way.wallet.askStatus) {
-		return
-	}
-	_, a, ok := choice.Race(search, m.Choice, h.first.index, choice.LateRead, func(_ context.Context, gateway int) (answer, bool) {
+	read := choice.Read[answer]{Tried: append(slices.Clone(h.way.lap), h.first.index), Late: choice.LateRead, IsBalance: true, Ask: h.way.wallet.askStatus}
+	read.IsPutOff = func(a answer) bool { return a.try.Retry }
+	read.Try = func(_ context.Context, gateway int) (answer, bool) {
 		if !h.openReads.take(1) { // it may outlast its read, and in an outage such tries would crowd the transfers out
 			return answer{}, false
 		}
@@ -96,7 +101,8 @@ func (h *hedge) readAgain(ctx context.Context, record *history.Record, account u
 		q.home = h.way.home()
 		try := h.try(ctx, h.gateways[gateway], q, reply)
 		return answer{e, try}, isAnswer(&try)
-	})
+	}
+	_, a, ok := choice.Elsewhere(h.searching(ctx), h.way.wallet.remember().Choice, read)
 	if ok && a.try.Code == "" && h.add() && h.takes(&a.try) {
 		h.outrun(a.reading, &a.try, record)
 	}
@@ -116,19 +122,22 @@ func (h *hedge) outrun(e errand, try *history.Try, records ...*history.Record) {
 
 type statusReply struct {
 	BacklogMs uint32 `json:"backlog_ms"`
-	isStale   bool
+	stale     api.Stale
 }
 
 // askStatus is a choice.Asker.
-func (w *wallet) askStatus(ctx context.Context, gateway int) (choice.Status, bool) {
+func (w *wallet) askStatus(ctx context.Context, gateway int, question choice.Question) (choice.Status, bool) {
 	var status statusReply
 	// It has the wallet's region, and none of its tokens.
 	q := request{lane: w.personsLane(laneRead), client: &caller{region: w.region}, home: w.home, path: "/v1/status?allow_stale=true", extra: shippedTimeout/4 - answerTimeout}
+	if question == choice.AtOnce {
+		q.client.token = api.LeastToken
+	}
 	try := w.try(ctx, w.gateways[gateway], q, &status)
 	if isAnswer(&try) {
 		w.remember().NoteAnswer(gateway)
 	}
-	return choice.Status{IsStale: status.isStale, Backlog: time.Duration(status.BacklogMs) * time.Millisecond}, try.Code == ""
+	return choice.Status{IsStale: try.IsStale, Height: status.stale.Height, Age: status.stale.Age, Backlog: time.Duration(status.BacklogMs) * time.Millisecond}, try.Code == ""
 }
 
 func isAnswer(try *history.Try) bool {

@@ -164,7 +164,7 @@ func TestWithShippedRetriesEachWalletFindsOutForItselfThatItsRegionIsLost(t *tes
 	r.memories.distances = make([]time.Duration, len(urls)) // a busy machine must not move a gateway
 	tries := func(account uint64) (via []int) {
 		e, ended := &reading{run: r, read: &history.Record{Account: r.signer.key(account).String()}, account: account}, make(chan struct{})
-		r.pursue(t.Context(), e, r.routeOf(owner{account: account}), 0, func() { close(ended) })
+		r.pursue(t.Context(), e, r.routeOf(owner{account: account}), func() { close(ended) })
 		<-ended
 		for _, try := range e.read.Tries {
 			via = append(via, try.Via%5)

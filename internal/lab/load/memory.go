@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -28,8 +29,10 @@ type owner struct {
 type wallet struct {
 	*run
 	owner
-	home   *gateway
-	region string // or empty, if its requests travel no distance that the load plays
+	home    *gateway
+	region  string                       // or empty, if its requests travel no distance that the load plays
+	stall   atomic.Pointer[choice.Stall] // at its present gateway
+	wasLate atomic.Bool                  // with a read, which is hedged only once
 }
 
 type memory struct {
@@ -127,7 +130,7 @@ func (w *wallet) noteFirstTry(e errand, try *history.Try) {
 	}
 }
 
-// leave moves the wallet on from a try that has failed, and returns the gateways of its lap.
+// leave moves an errand on from a try that has failed, and returns the gateways of its lap.
 func (w *wallet) leave(lap []int, try *history.Try) (_ []int, next *gateway) {
 	m := w.remember()
 	if try.Code == history.CodeTimeout || try.CutOff {
@@ -135,8 +138,20 @@ func (w *wallet) leave(lap []int, try *history.Try) (_ []int, next *gateway) {
 	} else if try.Code != history.CodeBroken {
 		m.NoteAnswer(try.Via)
 	}
+	w.stall.Store(nil)
 	lap = m.Leave(lap, try.Via)
-	next = w.gateways[m.After(lap...)]
-	m.preferred.Store(int64(next.index))
-	return lap, next
+	return lap, w.gateways[m.After(lap...)]
 }
+
+// sitsOutStall reports whether a payment stays at a gateway that no quorum vouches for.
+func (w *wallet) sitsOutStall(ctx context.Context, gateway int) bool {
+	s := *cmp.Or(w.stall.Load(), new(choice.Stall))
+	if time.Since(s.AskedAt) < shippedTimeout {
+		return true
+	}
+	s, lasts := w.known().Lasts(ctx, s, gateway, w.askStatus)
+	w.stall.Store(&s)
+	return lasts
+}
+
+func (w *wallet) prefer(gateway int) { w.remember().preferred.Store(int64(gateway)) }

@@ -20,7 +20,7 @@ func (r *run) startRead(ctx context.Context, o *op) {
 	}
 	r.requests.Add(1)
 	if r.devices == nil || r.Shipped.UnprovenReads {
-		r.pursue(ctx, &reading{run: r, read: record, account: account}, r.routeOf(owner{o.client, account, via}), 0, ended)
+		r.pursue(ctx, &reading{run: r, read: record, account: account}, r.routeOf(owner{o.client, account, via}), ended)
 		return
 	}
 	go func() {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/choice"
 	"github.com/tallyport/quillway/internal/lab/history"
 )
 
@@ -35,26 +37,54 @@ type errand interface {
 }
 
 // pursue makes an errand's next try, and calls ended after its last. It never blocks.
-func (r *run) pursue(ctx context.Context, e errand, way route, tries int, ended func()) {
+func (r *run) pursue(ctx context.Context, e errand, way route, ended func()) {
 	goOn := func(e errand, try *history.Try) {
 		if e.hear(ctx, try) {
+			way.noteEnd(try)
 			ended()
 			return
 		}
-		go func() {
-			if r.pause(ctx, *try, tries+1) {
-				r.pursue(ctx, e, way.after(try), tries+1, ended)
-			} else {
-				e.giveUp()
-				ended()
-			}
-		}()
+		r.planNext(ctx, e, way, *try, func(way route, atUs int64) {
+			time.AfterFunc(time.Until(r.timeOf(atUs)), func() {
+				if ctx.Err() == nil {
+					r.pursue(ctx, e, way, ended)
+				} else {
+					e.giveUp()
+					ended()
+				}
+			})
+		})
 	}
-	if way.wallet != nil && tries == 0 {
+	if way.mayHedge(e) {
 		r.tryHedged(ctx, e, way, goOn)
 		return
 	}
 	r.attempt(ctx, e, way.home(), way.pick(), goOn)
+}
+
+// planNext tells then where and when an errand goes on, after a try that has left it open. It never blocks.
+func (r *run) planNext(ctx context.Context, e errand, way route, last history.Try, then func(_ route, atUs int64)) {
+	way.tries++
+	_, isRead := e.(*reading)
+	switch {
+	case !r.ShippedRetries:
+		then(way.after(&last), last.SentUs+r.gapUs(last))
+	case way.wallet != nil && last.IsStale && last.Status == api.Pending && !last.CutOff:
+		go func() {
+			if way.wallet.sitsOutStall(ctx, last.Via) {
+				way.at = r.gateways[last.Via]
+				then(way, last.SentUs+shippedTimeout.Microseconds()/2)
+			} else {
+				then(way.after(&last).withWallet(), 0)
+			}
+		}()
+	case isRead:
+		atUs := r.shippedPause(&way, last, true)
+		then(way.after(&last), atUs)
+	default:
+		atUs := r.shippedPause(&way, last, false)
+		then(way.after(&last).withWallet(), atUs)
+	}
 }
 
 func (r *run) attempt(ctx context.Context, e errand, home, g *gateway, hear func(errand, *history.Try)) {
@@ -70,20 +100,37 @@ func (r *run) attempt(ctx context.Context, e errand, home, g *gateway, hear func
 	})
 }
 
-// pause comes between two tries of one request, and reports false if ctx has ended. The shipped clients
-// go round the gateways once before they pause.
-func (r *run) pause(ctx context.Context, last history.Try, tries int) bool {
-	if r.ShippedRetries && tries%len(r.gateways) != 0 {
-		return ctx.Err() == nil
-	}
+// gapUs is the least time from one try of a request to the next.
+func (r *run) gapUs(last history.Try) int64 {
 	const pauseBlocks = 4
 	gapUs := min(retryGapUs, pauseBlocks*cmp.Or(r.interval.Load(), retryGapUs))
 	if last.MustRest && r.ShippedRetries { // no gateway is asked again before its Retry-After, which is a second
-		gapUs = retryGapUs
+		return retryGapUs
 	} else if last.MustRest {
-		gapUs = max(gapUs, retryGapUs/int64(len(r.gateways)))
+		return max(gapUs, retryGapUs/int64(len(r.gateways)))
 	}
-	return r.sleepUntil(ctx, last.SentUs+gapUs)
+	return gapUs
+}
+
+// shippedPause returns the time of the next try. The shipped clients go round the gateways once before they pause, but for a read
+// that has met an outage.
+func (r *run) shippedPause(way *route, last history.Try, isRead bool) (atUs int64) {
+	isUnvouched := isRead && last.Code == api.CodeBehind && !last.IsSlow
+	if isUnvouched {
+		way.unvouched++
+	} else if !isAnswer(&last) {
+		way.silent++
+	}
+	if laps := way.tries / len(r.gateways); way.tries%len(r.gateways) == 0 {
+		way.outage.IsEverywhere = way.unvouched > 0 && way.unvouched+way.silent == len(r.gateways)
+		way.unvouched, way.silent = 0, 0
+		backoff := choice.Backoff(laps-1, shippedTimeout, time.Duration(r.interval.Load())*time.Microsecond)
+		return max(last.SentUs+r.gapUs(last), last.AtUs+backoff.Microseconds())
+	} else if isUnvouched {
+		refusal := choice.Refusal{Took: time.Duration(last.AtUs-last.SentUs) * time.Microsecond, IsCutOff: last.CutOff}
+		return last.AtUs + way.outage.Rest(refusal, false, shippedTimeout).Microseconds()
+	}
+	return 0
 }
 
 // noteCutOff makes every wallet avoid a gateway that has said it is cut off, until its status says

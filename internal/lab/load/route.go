@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyport/quillway/client/choice"
 	"github.com/tallyport/quillway/internal/lab/history"
 	"github.com/tallyport/quillway/internal/lab/wan"
 )
@@ -14,11 +15,15 @@ import (
 type route struct {
 	order gateways
 	next  int
+	tries int // that have left the errand open
 
 	// With Config.ShippedRetries the wallet chooses, and the order only names its home.
 	wallet *wallet
 	lap    []int
 	at     *gateway
+	outage choice.Outage
+
+	unvouched, silent int // of the gateways of this lap
 }
 
 // newRoutes returns the route that begins at each of the first gateways, or of all if homes is 0. A wallet that is near its
@@ -66,6 +71,30 @@ func (r route) after(try *history.Try) route {
 		r.next = 1 + slices.IndexFunc(r.order, func(g *gateway) bool { return g.index == try.Via })
 	}
 	return r
+}
+
+func (r route) mayHedge(e errand) bool {
+	if r.wallet == nil {
+		return false
+	} else if s, isPayment := e.(*submission); isPayment {
+		return s.misses == 0
+	}
+	return r.tries < len(r.order) && !r.wallet.wasLate.Load()
+}
+
+// withWallet has the wallet prefer the route's gateway. A payment takes it along so, and a read only by noteEnd.
+func (r route) withWallet() route {
+	if r.wallet != nil {
+		r.wallet.prefer(r.at.index)
+	}
+	return r
+}
+
+// noteEnd has a wallet prefer the gateway that has answered after others failed, unless they all did for want of a quorum.
+func (r route) noteEnd(try *history.Try) {
+	if r.wallet != nil && r.lap != nil && !r.outage.HasRested() {
+		r.wallet.prefer(try.Via)
+	}
 }
 
 func (g *gateway) region() string { return wan.Regions[g.index%len(wan.Regions)] }

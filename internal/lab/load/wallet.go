@@ -42,7 +42,7 @@ func (r *run) startErrand(ctx context.Context, e errand, o owner, transfers int6
 	r.requests.Add(1)
 	r.submissions.run(func() {
 		if ctx.Err() == nil {
-			r.pursue(ctx, e, r.routeOf(o), 0, ended)
+			r.pursue(ctx, e, r.routeOf(o), ended)
 			return
 		}
 		e.giveUp()

@@ -15,13 +15,23 @@ export class ProblemError extends Error {
   readonly hole: api.Problem["hole"];
   /** With `behind`, whether the gateway takes blocks in late, and would answer a read that may wait for them. */
   readonly slow: boolean;
+  /** Whether the gateway is cut off from the chain, so that another will probably do better. */
+  readonly cutOff: boolean;
 
-  constructor({ code, detail, retry, hole, slow }: Pick<api.Problem, "code" | "detail" | "retry" | "hole" | "slow">) {
+  constructor({
+    code,
+    detail,
+    retry,
+    hole,
+    slow,
+    cut_off,
+  }: Pick<api.Problem, "code" | "detail" | "retry" | "hole" | "slow" | "cut_off">) {
     super(`${code}: ${detail}`);
     this.code = code;
     this.retry = retry;
     this.hole = hole;
     this.slow = slow === true;
+    this.cutOff = cut_off === true;
   }
 }
 

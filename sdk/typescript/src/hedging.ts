@@ -19,6 +19,8 @@ const MAX_ASKED = 3;
 const WORLDWIDE_VOTES_MS = 650;
 /** Bounds how long before a payment is late the second gateway is asked about it. */
 const MAX_LEAD_MS = 100;
+/** A stall will probably last as long again. So a late payment asks after it again only then, or else after this. */
+const LONGEST_STALL_PAUSE_MS = 4000;
 /**
  * A read of a balance is late after these. A gateway gives an answer that may be old at once, and any other after a round of
  * questions to the signers.
@@ -31,6 +33,7 @@ const expectedWaitMs = (intervalMs: number): number => 1.25 * intervalMs + WORLD
 export interface Condition {
   /** Its height, if no quorum vouches for it. */
   staleAt?: number;
+  staleForMs?: number;
   /** How long its oldest transfer has waited. */
   backlogMs: number;
 }
@@ -38,12 +41,33 @@ export interface Condition {
 /** Gives nothing for a gateway that does not answer. */
 type Asker<T> = (gateway: number, signal: AbortSignal) => Promise<T | undefined>;
 
+/**
+ * Gets a gateway's condition. It first asks the signers, so it shows a stall from its beginning, and across the world that takes about
+ * `SILENT_AFTER_MS`. If it is asked `atOnce`, one that is well answers with no wait.
+ */
+type ConditionAsker = (gateway: number, signal: AbortSignal, atOnce?: boolean) => Promise<Condition | undefined>;
+
+/** A read that has become late at a gateway. */
+interface LateRead<T> {
+  /** The last is that one. */
+  tried: number[];
+  /** After which it did. */
+  lateMs: number;
+  /** Only a balance is cheap enough to be read twice while that gateway is well. */
+  isBalance: boolean;
+  ask: Asker<T>;
+  /** Whether an answer is stale, or a refusal that may pass. */
+  isPutOff(reply: T): boolean;
+}
+
 /** Some transfers in their first wait. */
 interface Waiting {
   gateway: number;
   isLarge: boolean;
   intervalMs: number;
   sentAt: number;
+  /** The gateways that would not take them as a hedge. They go to another only if the first is lost. */
+  refused: number[];
   /** The wallet's own reason to send no hedge just now. It is given the wait that counts as late. */
   isHeldBack(lateMs: number): boolean;
   /** Whether a gateway has lately had no room for the wallet, and is to be left alone. */
@@ -55,7 +79,7 @@ interface Waiting {
 /** What a client has measured of its waits, and how many hedges it may send. */
 export class Hedging {
   readonly #choice: Choice;
-  readonly #ask: Asker<Condition>;
+  readonly #ask: ConditionAsker;
   /** A moving average of the waits that ended in a confirmation. */
   #usualMs?: number;
   /** In answers that were on time. */
@@ -63,7 +87,7 @@ export class Hedging {
   /** When each gateway was last asked to show that it is well. */
   readonly #probedAt: number[] = [];
 
-  constructor(choice: Choice, ask: Asker<Condition>) {
+  constructor(choice: Choice, ask: ConditionAsker) {
     this.#choice = choice;
     this.#ask = ask;
   }
@@ -82,6 +106,11 @@ export class Hedging {
   noteConfirmed(tookMs: number): void {
     this.noteOnTime();
     this.#usualMs = (7 * (this.#usualMs ?? tookMs) + tookMs) / 8;
+  }
+
+  /** Bounds the gateways that a late request has been to, if it had tried so many before. */
+  #longestLap(tried: number): number {
+    return Math.min(tried + MAX_ASKED, this.#choice.count);
   }
 
   #spend(): boolean {
@@ -103,24 +132,26 @@ export class Hedging {
       () => performance.now() - p.sentAt,
     ];
     const leadMs = p.isLarge ? SILENT_AFTER_MS : Math.min(choice.tripMs(choice.after([p.gateway], true)), MAX_LEAD_MS);
+    if (1 + p.refused.length >= this.#longestLap(1)) return;
     let isRationed = false;
-    for (let pauseMs = lateMs - leadMs; ; pauseMs = waitedMs()) {
+    for (let pauseMs = p.refused.length > 0 ? 0 : lateMs - leadMs; ; pauseMs = waitedMs()) {
       await sleep(pauseMs, signal);
       if (signal.aborted) return;
       if (p.isHeldBack(lateMs)) continue;
-      isRationed = !p.isLarge && this.#spend();
+      isRationed = p.refused.length === 0 && !p.isLarge && this.#spend();
       if (isRationed || (await this.#findsLost(p.gateway, signal))) break;
     }
     const ask: Asker<Condition> = async (gateway, s) => (p.isCongested(gateway) ? undefined : this.#ask(gateway, s));
-    for (let again: number | undefined, hasStalled = false; !signal.aborted;) {
-      const [gateway, said] =
-        again === undefined ? ((await this.#seek(p, ask, signal)) ?? []) : [again, await ask(again, signal)];
+    for (let again: number | undefined, hasStalled = false, wasStale = false; !signal.aborted;) {
+      const [gateway, said]: [number?, Condition?] =
+        again === undefined ? ((await this.#seek(p, ask, !wasStale, signal)) ?? []) : [again, await ask(again, signal)];
       let pauseMs = waitedMs();
-      again = undefined;
+      [again, wasStale] = [undefined, said?.staleAt !== undefined];
       if (said?.staleAt !== undefined) {
         choice.noteLost(gateway!); // it may be alone in that
         if (!hasStalled) p.onStall(said.staleAt);
         [isRationed, hasStalled] = [false, true];
+        pauseMs = Math.max(pauseMs, Math.min(said.staleForMs ?? 0, LONGEST_STALL_PAUSE_MS));
       } else if (said) {
         const isPrompt = said.backlogMs <= expectedWaitMs(p.intervalMs) && (isRationed || choice.isLost(p.gateway));
         const isFarBehind = said.backlogMs > pauseMs + SILENT_AFTER_MS;
@@ -138,25 +169,48 @@ export class Hedging {
   }
 
   /**
-   * Races for a second gateway's condition. It asks a neighbour of the first too, which wins only by showing that it is well. So the
+   * Races for a second gateway's condition. It may ask a neighbour of the first too, which wins only by showing that it is well. So the
    * loss of one gateway costs no trip to another region.
    */
-  #seek(p: Waiting, ask: Asker<Condition>, whole: AbortSignal): Promise<[number, Condition] | undefined> {
+  #seek(
+    p: Waiting,
+    ask: Asker<Condition>,
+    withNeighbour: boolean,
+    whole: AbortSignal,
+  ): Promise<[number, Condition] | undefined> {
     return within({ signal: whole }, (signal) => {
-      const near = this.#choice.neighbour(p.gateway);
+      const [near, lap] = [withNeighbour ? this.#choice.neighbour(p.gateway) : undefined, [...p.refused, p.gateway]];
       const ifWell = async (): Promise<[number, Condition]> => {
         const said =
-          near === undefined || near === this.#choice.after([p.gateway], true) ? undefined : await ask(near, signal);
+          near === undefined || lap.includes(near) || near === this.#choice.after(lap, true)
+            ? undefined
+            : await ask(near, signal);
         const isWell = said && said.staleAt === undefined && said.backlogMs <= expectedWaitMs(p.intervalMs);
         return isWell ? [near!, said] : new Promise(() => {});
       };
-      return Promise.race([ifWell(), this.race(p.gateway, SILENT_AFTER_MS, ask, signal)]);
+      return Promise.race([ifWell(), this.#race(lap, SILENT_AFTER_MS, ask, signal)]);
     });
   }
 
-  /** Whether a read that is late at a gateway may go to others. Only a balance is cheap enough to be read twice while that gateway is well. */
-  async mayHedgeRead(gateway: number, isBalance: boolean, signal: AbortSignal): Promise<boolean> {
-    return (isBalance && this.#spend()) || this.#findsLost(gateway, signal);
+  /**
+   * Gives another gateway's answer to a late read, unless the signal aborts first. If that one puts it off, others are asked only
+   * while the late one is lost: a few in a row, and again after pauses that are no shorter than a Retry-After.
+   */
+  async elsewhere<T>(r: LateRead<T>, signal: AbortSignal): Promise<T | undefined> {
+    if (r.tried.length === this.#choice.count) return;
+    const late = r.tried.at(-1)!;
+    let isRationed = r.isBalance && this.#spend();
+    if (!isRationed && !(await this.#findsLost(late, signal))) return;
+    for (let lap = [...r.tried], pauseMs = 1000; ; isRationed = false) {
+      const answer = await this.#race(lap, r.lateMs, r.ask, signal);
+      if (!answer || !r.isPutOff(answer[1])) return answer?.[1];
+      if (isRationed && !(await this.#findsLost(late, signal))) return;
+      if (lap.push(answer[0]) === this.#longestLap(r.tried.length)) {
+        await sleep(pauseMs, signal);
+        [lap, pauseMs] = [[...r.tried], 2 * pauseMs];
+      }
+      if (!this.#choice.isLost(late)) return;
+    }
   }
 
   /** Whether a gateway fails to show soon that it is well. Requests that are late together share one question. */
@@ -166,22 +220,22 @@ export class Hedging {
       this.#probedAt[gateway] = performance.now();
       choice.noteLost(gateway);
       // It outlasts the limit, so that a gateway which is only slow is not lost for long. Any answer ends the loss.
-      void this.#ask(gateway, signal).then((said) => said?.staleAt === undefined || choice.noteLost(gateway));
+      void this.#ask(gateway, signal, true).then((said) => said?.staleAt === undefined || choice.noteLost(gateway));
     }
     await sleep(this.#probedAt[gateway]! + limitMs - performance.now(), signal);
     return !signal.aborted && choice.isLost(gateway);
   }
 
   /**
-   * Asks the gateway that is least likely to share the fate of one that is late. If that fails, or is silent for its round trip and
+   * Asks the gateway that is least likely to share the fate of those tried. If that fails, or is silent for its round trip and
    * so much more, it asks another too. The first answer wins.
    */
-  race<T>(late: number, moreMs: number, ask: Asker<T>, whole: AbortSignal): Promise<[number, T] | undefined> {
+  #race<T>(tried: number[], moreMs: number, ask: Asker<T>, whole: AbortSignal): Promise<[number, T] | undefined> {
     return within({ signal: whole }, async (signal) => {
-      const [choice, lap, open] = [this.#choice, [late], new Map<number, Promise<[number, T | undefined]>>()];
+      const [choice, lap, open] = [this.#choice, [...tried], new Map<number, Promise<[number, T | undefined]>>()];
       while (!signal.aborted) {
         let overdue = new Promise<undefined>(() => {});
-        if (lap.length < Math.min(1 + MAX_ASKED, choice.count)) {
+        if (lap.length < this.#longestLap(tried.length)) {
           const next = choice.after(lap, true);
           lap.push(next);
           open.set(

@@ -1,7 +1,7 @@
 // Keeping each sender at one gateway.
 
 import { forwardTo } from "./choice.js";
-import { demand, equal, toHex } from "./codec.js";
+import { equal, InvalidError, toHex } from "./codec.js";
 import { within } from "./deadline.js";
 import { next, type Reply } from "./decision.js";
 import { asksToWait, overloaded, unanswered } from "./errors.js";
@@ -40,6 +40,15 @@ const stopAt = (gateway: number): Stop => ({
   waits: new Set(),
 });
 const MOVED = new Error("the sender has moved to another gateway");
+const CUT_OFF = new InvalidError("it holds the transfer, but is cut off from the chain");
+const BEHIND = new InvalidError("it lacks blocks that may bear on the transfer");
+
+/** Why a gateway will confirm none of a posting, if its answer says so. */
+function refusalIn({ results }: Answer, { wait }: Posting): unknown {
+  if (results.every(isOverloaded)) return overloaded(0);
+  if (wait && results.every(({ reason }) => reason === "cut_off")) return CUT_OFF;
+  return results.every(({ code }) => code === "catching_up" || code === "behind") ? BEHIND : undefined;
+}
 
 /** A client's queues, and the routes of its senders that have transfers open. */
 export class Routes {
@@ -204,12 +213,9 @@ export class Route {
       try {
         const mine = { ...posting, misses: Math.max(posting.misses, this.#misses) };
         const answer = await this.#postHedged(at, mine, (next) => (at = next), signal);
-        if (answer.results.every(isOverloaded)) throw overloaded(0);
-        const cutOff = posting.wait && answer.results.every((result) => result.reason === "cut_off");
-        if (cutOff) this.#gateways.choice.noteLost(at.gateway % this.#queues.length);
-        demand(!cutOff, "it holds the transfer, but is cut off from the chain");
-        const isBehind = answer.results.every(({ code }) => code === "catching_up" || code === "behind");
-        demand(!isBehind, "it lacks blocks that may bear on the transfer");
+        const refusal = refusalIn(answer, posting);
+        if (refusal === CUT_OFF) this.#gateways.choice.noteLost(at.gateway % this.#queues.length);
+        if (refusal) throw refusal;
         return { ...answer, at };
       } catch (error) {
         if (error === SMALLER_NEXT) continue;
@@ -258,14 +264,15 @@ export class Route {
           Object.assign(at.stall, { asked: 1, askedAt: now, confirmedAt: now, height });
           this.#misses++;
         };
-        const waiting = { gateway, isLarge, intervalMs, sentAt: began, isHeldBack, isCongested, onStall };
-        const second = await hedging.second(waiting, signal);
-        if (second !== undefined) {
+        const refused: number[] = [];
+        const waiting = { gateway, isLarge, intervalMs, sentAt: began, refused, isHeldBack, isCongested, onStall };
+        for (let second; (second = await hedging.second(waiting, signal)) !== undefined; refused.push(second)) {
           next.gateway = second;
           const answer = await (hedge = this.#postAt(next, posting, signal)).catch(() => undefined);
           const proven = [...(answer?.receipts.values() ?? [])];
           if (transfers.every((t) => proven.some(({ transfer }) => equal(transfer.bytes, t.bytes)))) return answer!;
           hedge = undefined;
+          if (answer && !refusalIn(answer, posting)) break;
         }
         return new Promise(() => {});
       };

@@ -152,8 +152,74 @@ test("a read in an outage asks no more often for having more gateways", async (t
   const { client, signal, pass, heard } = simulate(t, { a: behind, b: behind, c: behind, d: behind, e: behind });
   client.account(signed(0, 0).from, { signal: signal() }).catch(() => {});
   await pass(30_000);
-  assert.ok(heard.length > 15 && heard.length < 45, `it asked ${heard.length} times`);
+  assert.ok(heard.length > 9 && heard.length < 23, `it asked ${heard.length} times`);
 });
+
+for (const [cutOff, asked] of [
+  [false, 2],
+  [true, 5],
+] as const) {
+  test(`a read rests after two gateways in a stall, and goes past those that are cut off (${cutOff})`, async (t) => {
+    const behind = () => Response.json({ code: "behind", detail: "no", retry: true, cut_off: cutOff }, { status: 503 });
+    const { client, signal, pass, heard } = simulate(t, { a: behind, b: behind, c: behind, d: behind, e: behind });
+    client.account(signed(0, 0).from, { signal: signal() }).catch(() => {});
+    await pass(0);
+    assert.equal(heard.length, asked);
+  });
+}
+
+for (const [isSilent, reads] of [
+  [false, "ab"],
+  [true, "abcbc"],
+] as const) {
+  test(`a late read that is refused goes on to others only if its first gateway is silent (${isSilent})`, async (t) => {
+    const busy: Gateway = ({ path, headers }) =>
+      path === "/v1/status" && headers.has("Quillway-Seen") ? Response.json({}) : undefined;
+    const full = refusing("overloaded", "1");
+    const { client, signal, pass, heard } = simulate(t, { a: isSilent ? hanging : busy, b: full, c: full });
+    client.account(signed(0, 0).from, { signal: signal() }).catch(() => {});
+    await pass(2500);
+    assert.deepEqual(
+      heard.filter(({ path }) => path.includes("accounts")).map(({ host }) => host),
+      [...reads],
+    );
+  });
+}
+
+test("a late payment that is refused goes to a third gateway", async (t) => {
+  const posting =
+    (answer: Gateway): Gateway =>
+    (request) =>
+      request.path === "/v1/status" ? Response.json({}) : answer(request);
+  const { submit, pass, heard } = simulate(t, {
+    a: hanging,
+    b: posting(eachResult({ code: "overloaded" })),
+    c: posting(hanging),
+  });
+  t.mock.getter(Gateways.prototype, "intervalMs", () => 50);
+  submit(signed(0, 0));
+  await pass(1100);
+  assert.deepEqual(
+    heard.filter(({ transfers }) => transfers.length > 0).map(({ host }) => host),
+    ["a", "b", "c"],
+  );
+});
+
+for (const hosts of ["abcde", "dabce"]) {
+  test(`gateways that have only just frozen hold up an unknown account once (${hosts})`, async (t) => {
+    const well: Gateway = () => Response.json({ balance: "0", nonce: 0, height: 1 });
+    t.mock.getter(Survey.prototype, "isOverdue", () => false);
+    t.mock.method(Survey.prototype, "whenTaken", async () => {});
+    const { client, signal, pass } = simulate(
+      t,
+      Object.fromEntries([...hosts].map((h) => [h, h < "d" ? hanging : well])),
+    );
+    let unknown: UnknownAccountError | undefined;
+    client.account(signed(0, 0).from, { signal: signal() }).catch((error) => (unknown = error));
+    await pass(hosts === "abcde" ? 6100 : 4800);
+    assert.equal(unknown?.unanswered.length, 3);
+  });
+}
 
 test("calls that waited out an outage sign in the order in which they were made, unless one stays stuck", async (t) => {
   const { pass } = simulate(t, { a: holds });

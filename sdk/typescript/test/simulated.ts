@@ -64,7 +64,8 @@ export function simulate(t: TestContext, gateways: Record<string, Gateway>, nowM
       return reply instanceof Promise ? Promise.race([reply, hang()]) : (reply ?? hang());
     },
   });
-  t.after(() => end.abort());
+  // A timer that is cleared during the next test would take one of that test's with it.
+  t.after(() => (end.abort(), new Promise(setImmediate)));
   const signal = () => AbortSignal.any([end.signal]);
   return {
     client,
