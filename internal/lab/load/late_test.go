@@ -1,12 +1,14 @@
 package load
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/choice"
 	"github.com/tallyport/quillway/internal/lab/history"
 )
 
@@ -44,4 +46,39 @@ func TestAWalletTriesAllItsHomesBeforeAnyOtherGateway(t *testing.T) {
 		tried = append(tried, way.pick().index)
 	}
 	require.Equal(t, []int{1, 2, 0, 3, 4, 1}, tried)
+}
+
+func TestWithShippedRetriesAStallIsSatOut(t *testing.T) {
+	n := newFakeNetwork(10)
+	url := n.gateway(t, func(*http.Request) *api.Problem { return nil }).URL
+	r, err := newRun(Config{Genesis: n.genesis, Gateways: []string{url, url, url, url}, ShippedRetries: true}, nil)
+	require.NoError(t, err)
+	defer r.gateways.close()
+	r.survey(t.Context())
+	after := func(e errand, way route, try history.Try) (next route, atUs int64) {
+		planned := make(chan struct{})
+		try.Via = way.pick().index
+		r.planNext(t.Context(), e, way, try, func(way route, us int64) {
+			next, atUs = way, us
+			close(planned)
+		})
+		<-planned
+		return next, atUs
+	}
+
+	refused := history.Try{Answer: history.Answer{Code: api.CodeBehind, Retry: true}}
+	way, atUs := after(&reading{}, r.routeOf(owner{}), refused)
+	require.Zero(t, atUs)
+	way, atUs = after(&reading{}, way, refused)
+	require.GreaterOrEqual(t, atUs, secondUs)
+	way.noteEnd(&history.Try{Via: 2})
+
+	pending := history.Try{Answer: history.Answer{Status: api.Pending}, IsStale: true}
+	way = r.routeOf(owner{})
+	way.wallet.stall.Store(&choice.Stall{AskedAt: time.Now().Add(time.Hour)})
+	way, _ = after(&submission{}, way, pending)
+	require.Zero(t, way.pick().index, "neither the read nor the payment has moved the wallet")
+	way.wallet.stall.Store(nil)
+	way, _ = after(&submission{}, way, pending)
+	require.NotZero(t, way.pick().index, "the others are not stalled")
 }
