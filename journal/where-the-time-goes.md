@@ -251,8 +251,64 @@ The typical payment is as it was, and the tail is shorter by half a second or mo
 
 ## The fifth run: three loads for each region
 
-**The questions, written before the run.** The load now keeps its plan on one machine, and each region gets three. What do calm, the frozen 30%, the surge, a lost region, a partition and a cut of all power then cost on a6a32654, whose nodes have had no work on speed? And is 50 or 100 ms the better interval on the same machines? One machine is full at 30 signers, so it cannot say. A rehearsal on 22 small machines comes first.
+**The questions, written before the run.** The load now keeps its plan on one machine, and each region gets three. What do calm, the frozen 30%, the surge, a lost region, a partition and a cut of all power then cost on a6a32654, whose nodes have had no work on speed? And is 50 or 100 ms the better interval on the same machines? One machine is full at 30 signers, so it cannot say. A rehearsal on small machines comes first.
+
+The machines were the fourth run's, with 15 for the loads: 8 cores in the east, and 5 elsewhere. The command gained `--loads 3`. [All its tables](../bench/results/where-a6a32654.md) are kept.
+The 100 ms network was founded afterwards on the same machines. Every node was killed in the last scene, which kept the page cache, so that is no test of syncs.
+
+| p99 of the worst 30 s, one act each | Fourth run | 50 ms | The loads' lateness | 100 ms | Target |
+|---|---|---|---|---|---|
+| Calm, twice | 1.00, 0.90 s | **0.88, 0.95 s** | 15 ms | **0.91, 0.90 s** | 0.7 s |
+| The heaviest 30% frozen | 28 s | **31 s** | 2.5 s: void | 1.69 s | 2 s |
+| The surge | 79 s | 1.81 s | Under 0.1 s | 1.64 s | 2 s |
+| A lost region; its return | 19.7; 22.5 s | 2.03; 0.87 s | Under 0.1 s | | 3 s |
+| A partition of 10 s: the longest wait | 28 s | **19 s** | 0.5 s: void | | 13 s |
+| Every node killed for 10 s: the longest wait | 81 s | **50 s** | 4.7 s: void | | 40 s |
+
+All 20 million payments were confirmed, and all 30 audits were clean. Each replayed its network's whole chain from one gateway, and checked one load's histories. Of 65 million reads, 1.4 million failed, all among 50 ms blocks.
+
+**The surge and the lost region were the load's misses, and not the network's.** Their gain over the fourth run is the better load's, since the nodes had only been given fixes of bugs.
+
+| A payment in calm, with 100 ms blocks, in ms | Typical | Its limit | Slowest 1% | Their limit |
+|---|---|---|---|---|
+| From due until its block's seal begins | 127 | 111 | **319** | 204 |
+| Sealing | 12 | 0 | 17 | 0 |
+| Until its gateway has the certificate | 382 | 338 | 373 | 315 |
+| Until the wallet knows | 12 | 0 | **359** | 0 |
+| **In all** | **533** | 448 | **1,069** | 519 |
+
+| From the seal, in the median block of the second act | Half | 90% | Last | 70% of the weight | Its limit |
+|---|---|---|---|---|---|
+| Signers have the head | 85 | 115 | 144 | 95 | 85 |
+| have checked the body, and have it on disk | 155 | 177 | 250 | 160 | 85 |
+| have locked | 174 | 218 | 267 | 192 | 170 |
+| have signed | 280 | 310 | 355 | 292 | 255 |
+| Gateways have committed it | 370 | 403 | 407 | 370 (half) | 322 |
+
+Up to the 90%, a signer spent 128 ms waiting for the body, 14 computing, 8 on disk and 131 waiting for others' votes. It used 0.63 of a core, against 0.82 with 50 ms blocks. The last tenth had 16% of their cores stolen, and the quicker half 2%.
+
+What we chose to work on, from these tables:
+
+1. **Calm's tail is the busiest gateway's.** In three acts of four, 78 to 93% of the slowest 1% went through it. Its payments waited 150 to 170 ms on average to be sent to the producer, against 1 ms elsewhere. Its machine had 1.5 to 1.7 of 8 cores stolen, and the tunnel took two. The fourth act's tail was a needless hand-off.
+2. **Starved signers fall behind with 50 ms blocks.** One with 48% of its cores stolen was 2 s behind in the median block. When it was needed, seals stopped for 6.4 s, and a lap of hand-offs followed. [So `--quick` now picks 100 ms.](one-choice-of-pace.md#100-ms-and-not-50)
+3. **A backlog costs a hand-off every 2 s,** each with a gap of 0.5 to 1.1 s, while signers are half idle.
+4. **Blocks resumed 15 s after the restart,** and the backlog took 20 s more.
+5. **The loads still run late in an outage.**
 
 ## The sixth run: packets of 1,500 bytes, and liars
 
 **The question, written before the run.** No run with quick blocks has had an ordinary network's packets, or liars on machines of their own. Does anything stall, crash or answer wrongly? One machine has neither real links nor cores to spare. The smallest network that can say has 30 signers, 5 producers, 10 gateways and 5 loads. Small packets limit these machines to a few hundred Mbit/s, so it carries 10,000 payments a second.
+
+This was 5b1a5100, with 100 ms blocks, a million accounts, and the lab around every node. Hosts withheld 10% of the median signer's cores, and up to 61%.
+
+| Scene, one act each | p50 | p99 of the worst 30 s | Target |
+|---|---|---|---|
+| Calm | 0.51 s | 0.60 s | 0.7 s |
+| 30% mute; 30% forging | 0.59; 0.57 s | 0.88; 0.74 s | 2 s |
+| A stalling producer, with 30% and a gateway helping it | 0.62 s | 1.53 s | 3 s |
+| Two blocks, in a partition of 5 s | 0.52 s | **3.07 s** | 3 s |
+| 30% frozen; the surge | 0.60; 0.50 s | 0.77; 0.78 s | 2 s |
+| A partition of 10 s | 0.65 s | The longest was 12.9 s, with a load 3 s late: void | 13 s |
+
+**Nothing stalled, crashed or answered wrongly.** All 4 million payments were confirmed, no read failed, and the five audits were clean. The forgers and the producer of two blocks were convicted.
+Small packets cost the votes nothing that shows: a gateway had committed 364 ms after the seal, against a limit of 330.
