@@ -107,7 +107,8 @@ func (f *firm) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	}
 	id := request.Header.Get("Webhook-Id")
 	secrets := f.Secrets
-	if url := f.URL + request.URL.Path; request.URL.Path != "/" {
+	if request.URL.Path != "/" {
+		url := f.URL + request.URL.Path
 		secrets = []Secret{secrets[0].For(url), secrets[1].For(url)}
 	}
 	assert.Equal(f, signature(secrets, id, request.Header.Get("Webhook-Timestamp"), body), request.Header.Get("Webhook-Signature"))

@@ -120,14 +120,17 @@ func TestRefusedEntriesHoldUpNoOtherAndAreNotLost(t *testing.T) {
 func TestAnEndpointThatRefusesEverythingLaterGetsItAllInOrder(t *testing.T) {
 	f := newFirm(t)
 	var requests atomic.Int64
-	f.play(answering(http.StatusBadRequest, func(*http.Request, payload) bool { return requests.Add(1) > 0 }))
+	f.play(answering(http.StatusBadRequest, func(request *http.Request, _ payload) bool {
+		requests.Add(1)
+		return !request.URL.Query().Has("mended")
+	}))
 	f.pay([]uint64{1}, 1, 2, 3)
 	f.pay([]uint64{1}, 4)
 	stop := f.start()
 	f.await(func() bool { return requests.Load() > 12 })
 	stop()
 	require.NotContains(t, f.logged.String(), "refuses one webhook", "entries in lines of their own would come in order only by chance")
-	f.play(nil)
+	f.URL += "?mended" // so that a try of a later webhook that is still on its way is refused too
 	f.start()
 	f.gets("ana", 1, 2, 3, 4)
 }
