@@ -16,7 +16,7 @@ The table has 2^20 slots of 16 bytes, with no lock and no list. It says only tha
 
 A pass names no gateway. Every gateway is a follower, and learns nothing from another's pass. To bind it to a host would need each gateway to know its public names, or it would believe the `Host` that a thief sends.
 
-A wallet's own passes last a day, since a phone in the wrong time zone would otherwise read nothing. A browser puts the pass in the query, because a header would cost it a preflight for every URL.
+A wallet's own passes last a day, since a phone in the wrong time zone would otherwise read nothing. A browser at first put the pass in the query, to spare a preflight for every URL. [It no longer does](bugs/bug-e266838b-K16.md).
 
 A wallet whose keys have changed must know its generation before it can sign a pass. So the record of an account's keys is public, and such a wallet spends one request on it. To leave the generation out would let the passes of a key come back to life if that key did.
 

@@ -11,7 +11,7 @@ import (
 // How a request shows passes to a private network's gateway. Either place takes up to MaxPasses, with commas between them.
 const (
 	PassHeader = "Quillway-Pass"
-	// PassParam is for browsers, which ask permission before they send a header, and so lose a round trip.
+	// PassParam is for a browser's EventSource, which can send no header. Proxies log URLs, so the clients never use it.
 	PassParam = "pass"
 	MaxPasses = 32
 )

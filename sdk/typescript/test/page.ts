@@ -15,7 +15,7 @@ async function main(): Promise<object | undefined> {
   let keptBook = true;
   const watching: typeof fetch = (url, init) => {
     keptBook &&= !String(url).includes("sent=true");
-    if (new Headers(init?.headers).has("Quillway-Pass")) throw new Error("a browser would ask permission to send it");
+    if (new URL(String(url)).searchParams.has("pass")) throw new Error("a proxy would log this pass");
     return fetch(url, init);
   };
   const client = await Client.connect({ ...config, base: baseNode(base), fetch: watching });

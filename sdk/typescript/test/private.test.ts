@@ -155,15 +155,11 @@ describe("a private network", { timeout: 3 * PATIENCE_MS }, () => {
     await assert.rejects(as(PrivateKey.dev(23)).pocket(pocket.address, patiently), NeedsPassError);
   });
 
-  it(
-    "serves a browser, which asks no permission to show a pass",
-    { skip: !chromium && "there is no Chromium" },
-    async () => {
-      const payee = PrivateKey.generate();
-      const pass = await devnet.connect().pass({ signer: payee }, inAnHour());
-      const query = { gateways: gateways.join(), chainId: genesis.chainId, base: devnet.base, to: payee.address, pass };
-      const report = (await runInBrowser(chromium!, devnet.dir, query)) as Record<string, unknown>;
-      assert.deepEqual([report.error, report.sameTransfer, report.balance], [undefined, true, "250"]);
-    },
-  );
+  it("serves a browser, which puts no pass in a URL", { skip: !chromium && "there is no Chromium" }, async () => {
+    const payee = PrivateKey.generate();
+    const pass = await devnet.connect().pass({ signer: payee }, inAnHour());
+    const query = { gateways: gateways.join(), chainId: genesis.chainId, base: devnet.base, to: payee.address, pass };
+    const report = (await runInBrowser(chromium!, devnet.dir, query)) as Record<string, unknown>;
+    assert.deepEqual([report.error, report.sameTransfer, report.balance], [undefined, true, "250"]);
+  });
 });
