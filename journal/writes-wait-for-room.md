@@ -9,12 +9,15 @@
 | Restart the node inside its process | It would replay its blocks and come back as after a crash, each time that the disk is touched. |
 | **Wait in the file system's wrapper** | Chosen. No caller sees the error, so none can forget it. To the rest of the node it is a slow disk, which is well tested. |
 
-Package `patient` tries a create, write, rename or link again every 50 ms. Meanwhile the signer raises `disk_full`, and is not called stuck. It stops cleanly if told to.
+Package `patient` tries a create, write, rename, link or removal again every 50 ms. Meanwhile the signer raises `disk_full`, and is not called stuck. It stops cleanly if told to.
 
-Three things do not wait:
+Two things do not wait:
 
 - **A snapshot,** since it may itself hold the last of the room. The signer deletes its part, and takes or fetches a later one.
 - **A sync that fails.** Nobody knows what it lost, so the node stops, and its next start writes the file again. ext4 and XFS refuse the write, and not the sync.
-- **A disk that says it has room,** and refuses for a second. That is a failed write, which stops a node. A quota's own error does wait.
+
+**A wrong guess.** At first a disk that said it had room, and refused for a second, counted as broken, and stopped the signer. But that is how a disk looks that is out of inodes, or of a file system's own room for metadata. So `ENOSPC` now always waits.
+`TestASignerOutlastsADiskThatFillsBeforeAnyOfItsWrites` plays such a disk, and the drill `corrupt` now demands that its signers go on in the same process, where it demanded that they stop.
+We did not restart the node inside its process after a sync that finds no room: a supervisor does just that, and the node can raise no alarm while it cannot open.
 
 **Cost.** None on a disk with room. While the write of a block of over 32 KiB waits, the signer cannot drop old blocks either. If that is the only room to be had, it needs a restart.

@@ -196,10 +196,13 @@ func TestEveryRoleComesBackFromEveryFaultOfItsDisk(t *testing.T) {
 			b.awaitReady()
 		}
 		full := b.inject("full_disk" + victims)
-		b.await("the victims to stop", func() bool {
-			return b.node("signer-1").PID == 0 && b.node("producer-1").PID == 0 && b.node("gateway-1").PID == 0
-		})
-		require.EqualValues(t, 3, b.heal(full).Counts["stopped_cleanly"])
+		b.await("the producer and the gateway to stop", func() bool { return b.node("producer-1").PID == 0 && b.node("gateway-1").PID == 0 })
+		height := func(name string) uint64 { return b.Statuses(b.ctx)[name].Height }
+		goal := height("gateway-0") + 10
+		b.await("blocks to go on", func() bool { return height("gateway-0") >= goal })
+		require.Less(t, height("signer-1"), goal)
+		require.EqualValues(t, 2, b.heal(full).Counts["stopped_cleanly"])
+		b.await("the signer to go on", func() bool { return height("signer-1") >= goal })
 	})
 }
 

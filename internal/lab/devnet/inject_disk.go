@@ -108,8 +108,8 @@ func (d *Devnet) restore(_ context.Context, f *injection) error {
 func (d *Devnet) proveFullDisk(_ context.Context, f *injection) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	// A signer waits for room on a disk that says it has none.
-	if !slices.ContainsFunc(f.Victims, func(name string) bool { return d.member(name).died || f.Spec.Warns && d.member(name).Role == "signer" }) {
+	// A signer waits for room.
+	if !slices.ContainsFunc(f.Victims, func(name string) bool { return d.member(name).died || d.member(name).Role == "signer" }) {
 		return errors.New("no victim stopped; either none tried to write, or one ignored a failed write")
 	}
 	return nil

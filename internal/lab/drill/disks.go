@@ -142,6 +142,10 @@ func corrupt(r *Run) {
 		r.Scene("full disk: "+role.name, role.targets, func() {
 			// The devnet reports a victim that ends in any other way than with an error.
 			full := r.Inject("full_disk %s", role.victims)
+			if r.node(full.Victims[0]).Role == "signer" {
+				r.outlast(full)
+				return
+			}
 			r.Await("the victims to stop", func() bool {
 				return !slices.ContainsFunc(full.Victims, func(name string) bool { return r.node(name).PID != 0 })
 			})
@@ -149,6 +153,29 @@ func corrupt(r *Run) {
 			r.Restart(full)
 		})
 	}
+}
+
+// outlast has signers whose disks refuse every write stand still, and go on in the same processes once that has ended.
+func (r *Run) outlast(full fault.Report) {
+	processes := func() (ids []int) {
+		for _, name := range full.Victims {
+			ids = append(ids, r.node(name).PID)
+		}
+		return ids
+	}
+	all := func(hold func(rig.Status) bool) bool {
+		statuses := r.Net.Statuses(r.ctx, full.Victims...)
+		return !slices.ContainsFunc(full.Victims, func(name string) bool { status, up := statuses[name]; return !up || !hold(status) })
+	}
+	before := processes()
+	r.AwaitBlocks(2 * missedBlocks)
+	shown := r.Status().Height
+	r.Await("the victims to be running, and behind", func() bool { return all(func(s rig.Status) bool { return s.Height < shown }) })
+	began := time.Now()
+	r.Heal(full)
+	r.Await("the victims to catch up", func() bool { return all(func(s rig.Status) bool { return s.CaughtUp && s.Height >= shown }) })
+	r.Time("back", time.Since(began), backTarget)
+	r.Require(slices.Equal(before, processes()), "a full disk ended a signer")
 }
 
 // damage does something to the disks of its victims, and brings them back when

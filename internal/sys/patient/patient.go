@@ -1,5 +1,5 @@
 // Package patient makes the writes to a full disk wait for room. Another program can fill a disk at any moment, so no check
-// before a write is enough.
+// before a write is enough. Nor does the free space that a disk reports say anything: it may be out of inodes, or of a quota.
 //
 // Only calls that change nothing when they fail, or that can be carried on, are tried again. A sync that fails is still an
 // error, since nobody knows what it has lost.
@@ -17,12 +17,7 @@ import (
 	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
-const (
-	tryEvery = 50 * time.Millisecond
-	// A disk that says it has ampleBytes to spare, and refuses triesWithRoom times in a row, is failing and not full.
-	ampleBytes    = 16 << 20
-	triesWithRoom = 20
-)
+const tryEvery = 50 * time.Millisecond
 
 // IsNoRoom reports whether an error says that a disk, or this user's share of it, is full.
 func IsNoRoom(err error) bool {
@@ -58,19 +53,15 @@ func Without(disk vfs.FS) vfs.FS {
 	return disk
 }
 
-func (d *Disk) persist(path string, bytes int, try func() error) error {
+func (d *Disk) persist(bytes int, try func() error) error {
 	err, ctx := try(), d.ctx.Load()
 	if !IsNoRoom(err) || ctx == nil {
 		return err
 	}
 	d.waiting.Add(1)
 	defer d.waiting.Add(-1)
-	for refusals := 0; IsNoRoom(err) && refusals < triesWithRoom; err = try() {
-		usage, usageErr := d.GetDiskUsage(d.PathDir(path))
-		if refusals++; errors.Is(err, syscall.EDQUOT) || usageErr == nil && usage.AvailBytes < ampleBytes+uint64(bytes) {
-			refusals = 0
-			d.makeRoom(bytes)
-		}
+	for ; IsNoRoom(err); err = try() {
+		d.makeRoom(bytes)
 		if !wait.For(*ctx, tryEvery) {
 			return errors.Join((*ctx).Err(), err)
 		}
@@ -78,42 +69,46 @@ func (d *Disk) persist(path string, bytes int, try func() error) error {
 	return err
 }
 
-func (d *Disk) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
+func (d *Disk) open(open func() (vfs.File, error)) (vfs.File, error) {
 	var opened vfs.File
-	if err := d.persist(name, 0, func() (err error) { opened, err = open(); return err }); err != nil {
+	if err := d.persist(0, func() (err error) { opened, err = open(); return err }); err != nil {
 		return nil, err
 	}
-	return file{opened, d, name}, nil
+	return file{opened, d}, nil
 }
 
 // Create implements vfs.FS.
 func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.open(name, func() (vfs.File, error) { return d.FS.Create(name, category) })
+	return d.open(func() (vfs.File, error) { return d.FS.Create(name, category) })
 }
 
 // OpenReadWrite implements vfs.FS.
 func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return d.open(name, func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, options...) })
+	return d.open(func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, options...) })
 }
 
 // Rename implements vfs.FS.
 func (d *Disk) Rename(from, to string) error {
-	return d.persist(to, 0, func() error { return d.FS.Rename(from, to) })
+	return d.persist(0, func() error { return d.FS.Rename(from, to) })
 }
 
 // Link implements vfs.FS.
 func (d *Disk) Link(from, to string) error {
-	return d.persist(to, 0, func() error { return d.FS.Link(from, to) })
+	return d.persist(0, func() error { return d.FS.Link(from, to) })
+}
+
+// Remove implements vfs.FS. A file system that copies on write needs room even for that.
+func (d *Disk) Remove(name string) error {
+	return d.persist(0, func() error { return d.FS.Remove(name) })
 }
 
 type file struct {
 	vfs.File
 	disk *Disk
-	name string
 }
 
 func (f file) Write(p []byte) (written int, err error) {
-	err = f.disk.persist(f.name, len(p), func() error {
+	err = f.disk.persist(len(p), func() error {
 		n, err := f.File.Write(p[written:])
 		written += n
 		return err
@@ -122,6 +117,6 @@ func (f file) Write(p []byte) (written int, err error) {
 }
 
 func (f file) WriteAt(p []byte, offset int64) (written int, err error) {
-	err = f.disk.persist(f.name, len(p), func() (err error) { written, err = f.File.WriteAt(p, offset); return err })
+	err = f.disk.persist(len(p), func() (err error) { written, err = f.File.WriteAt(p, offset); return err })
 	return written, err
 }
