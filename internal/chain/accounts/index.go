@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/tallyport/quillway/internal/chain/accounts/prefetch"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -94,26 +95,24 @@ func (x *index) extend(p *pages, end uint32) {
 	x.count = max(start, end)
 }
 
-// insert looks at a batch of slots before it claims any, so that their cache
-// misses overlap; compare-and-swap would wait for them one by one.
+// insert asks for each slot some accounts before it claims it, so that the cache misses overlap; compare-and-swap would wait for
+// them one by one.
 func (x *index) insert(p *pages, from, end uint32) {
-	const batch = 128
-	var slots [batch]int
-	var tags, seen [batch]uint32
-	for ; from < end; from += batch {
-		n := min(batch, end-from)
-		for i := range n {
-			slots[i], tags[i] = x.home(p.at(from + i).key())
-		}
-		for i := range n {
-			seen[i] = x.slots[slots[i]].Load()
-		}
-		for i := range n {
+	const ahead = 32
+	var slots [ahead]int
+	var entries [ahead]uint32
+	for position := from; position < end+ahead; position++ {
+		i := position % ahead
+		if position >= from+ahead {
 			slot := slots[i]
-			for entry := seen[i]; entry != 0 || !x.slots[slot].CompareAndSwap(0, tags[i]|(from+i+1)); {
+			for x.slots[slot].Load() != 0 || !x.slots[slot].CompareAndSwap(0, entries[i]) {
 				slot = x.after(slot)
-				entry = x.slots[slot].Load()
 			}
+		}
+		if position < end {
+			slots[i], entries[i] = x.home(p.at(position).key())
+			entries[i] |= position + 1
+			prefetch.At(&x.slots[slots[i]])
 		}
 	}
 }
