@@ -37,7 +37,7 @@ func TestOldDisksNeverReplaceABlockThatASignerRemembersWhileItOpens(t *testing.T
 		w.eachOf(everyone, (*node).crash)
 		kept := slices.Clone(last.disk.chain)
 		w.eachOf(old, (*node).putBack)
-		w.eachOf(old&pick(d, 0, d.some()&^d.some()), func(n *node) { n.erase(true, true) })
+		w.eachOf(old&pick(d, 0, d.some()), func(n *node) { n.erase(true, true) })
 		if d.chance(25) { // its blocks alone remember
 			last.disk.record, last.disk.guard = last.backup.record, last.backup.guard
 		}
