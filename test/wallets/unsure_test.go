@@ -298,6 +298,13 @@ func (r *rig) everyQuestion() map[string]question {
 			}
 			return "drafted", err
 		},
+		"DraftPayoutInTurn": func(ctx context.Context, c *client.Client) (any, error) {
+			_, err := clerk(c).DraftPayoutInTurn(ctx, wages, len(wages))
+			if errors.Is(err, client.ErrNoRefs) || errors.Is(err, client.ErrAllPaid) {
+				return err.Error(), nil
+			}
+			return "drafted", err
+		},
 		"SubmitPayout": func(ctx context.Context, c *client.Client) (any, error) {
 			if payout == nil {
 				return "no refs", stored(c).Prepare(ctx)
