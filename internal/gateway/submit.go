@@ -184,7 +184,10 @@ func (req *request) accept(texts [][]byte) ([]*lookup, error) {
 			}
 		}
 		req.refuseLoneLegs(lookups[begin:])
-		if fresh := req.stillOpen(lookups[begin:]); !s.view.Halted {
+		fresh, err := req.stillOpen(lookups[begin:], len(texts)-len(lookups))
+		if err != nil {
+			return nil, err
+		} else if !s.view.Halted {
 			req.toOutbox(fresh)
 		}
 	}
@@ -192,8 +195,8 @@ func (req *request) accept(texts [][]byte) ([]*lookup, error) {
 }
 
 // stillOpen brings lookups that have just been parsed up to the chain's tip, and returns those that are open. Their accounts
-// are read together, and for nearly all that is enough.
-func (req *request) stillOpen(parsed []*lookup) []*lookup {
+// are read together, and for nearly all that is enough. So many later ones have yet to be parsed.
+func (req *request) stillOpen(parsed []*lookup, later int) ([]*lookup, error) {
 	open := slices.DeleteFunc(slices.Clone(parsed), func(l *lookup) bool { return !l.open() })
 	transfers := make([]ledger.Transfer, len(open))
 	for i, l := range open {
@@ -205,10 +208,14 @@ func (req *request) stillOpen(parsed []*lookup) []*lookup {
 			l.absent = r.Height
 		} else if req.advance(l); !l.open() {
 			req.checkDecided(l)
-			req.yieldIfDue() // it may have been looked for on the disk
+			if !req.raw.HasHadItsTurn() { // it may have been looked for on the disk
+				continue
+			} else if req.raw.YieldToFinish(len(open) - i + later); req.ctx.Err() != nil {
+				return nil, errOverloaded
+			}
 		}
 	}
-	return slices.DeleteFunc(open, func(l *lookup) bool { return !l.open() })
+	return slices.DeleteFunc(open, func(l *lookup) bool { return !l.open() }), nil
 }
 
 func (req *request) toOutbox(fresh []*lookup) {

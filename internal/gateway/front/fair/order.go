@@ -33,10 +33,18 @@ func (q *Queue) Hopeless(client Client, order uint64) bool {
 	return before >= shortQueue
 }
 
-// deferredGoesFirst has tasks that may be refused take their turn by age with those that have no order. Otherwise a crowd
+// AcquireToFinish is AcquireInOrder for long work that has begun, and has so many steps left. Of a client's such work, that which is
+// nearest its end goes first. Taken in turn, all of it would end together, which in an overload is after the client has given up.
+func (s *Slot) AcquireToFinish(left int, cancel <-chan struct{}) bool {
+	return s.acquire(Task{Order: uint64(max(left, 1)), isBegun: true}, false, cancel)
+}
+
+func (t *Task) takesTurns() bool { return t.Refuse != nil || t.isBegun }
+
+// deferredGoesFirst has tasks that may be refused, or have begun, take their turn by age with those that have no order. Otherwise a crowd
 // at the same address could starve them. The flow has some of the latter.
 func (f *flow) deferredGoesFirst() bool {
-	return len(f.deferred) > 0 && f.deferred.first().Refuse != nil && f.deferred.first().added.Before(f.tasks.Front().Value.(*Task).added)
+	return len(f.deferred) > 0 && f.deferred.first().takesTurns() && f.deferred.first().added.Before(f.tasks.Front().Value.(*Task).added)
 }
 
 // overdue returns the deferred tasks that have waited too long, and are not among the next few to be served.

@@ -1,8 +1,10 @@
 package fair
 
 import (
+	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -79,5 +81,45 @@ func TestACrowdAtItsAddressDoesNotStarveOrderedWork(t *testing.T) {
 		}
 		r.tasks.Wait()
 		require.Contains(t, r.served[:30], uint64(7))
+	})
+}
+
+// finishedInTime has one client begin 400 jobs of 100 ms, at twice the rate that there is time for, and give each up after 2 s.
+// Meanwhile a crowd at its address asks for so many tasks of 10 ms a second.
+func finishedInTime(t *testing.T, crowd int) int64 {
+	t.Helper()
+	const steps, step, patience = 20, 5 * time.Millisecond, 2 * time.Second
+	r := &orderedRun{Queue: NewQueue(1, time.Hour)}
+	var finished atomic.Int64
+	for range 400 {
+		r.tasks.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			slot := r.Slot(hog)
+			held := slot.AcquireInOrder(0, ctx.Done())
+			for left := steps - 1; held; left-- {
+				time.Sleep(step)
+				if slot.Release(); left == 0 {
+					finished.Add(1)
+					return
+				}
+				held = slot.AcquireToFinish(left, ctx.Done())
+			}
+		})
+		for range crowd / 20 {
+			r.offer(hog, 0)
+		}
+		r.Dispatch()
+		time.Sleep(steps * step / 2)
+	}
+	r.tasks.Wait()
+	require.Empty(t, r.refused, "long work must not hold the crowd up")
+	return finished.Load()
+}
+
+func TestLongWorkThatThereIsTimeForIsFinishedBeforeItsClientGivesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Greater(t, finishedInTime(t, 0), int64(150), "there is time for about 200")
+		require.Greater(t, finishedInTime(t, 40), int64(75), "beside the crowd there is time for about 120")
 	})
 }

@@ -102,6 +102,7 @@ type Task struct {
 	element *list.Element // while it is queued, unless it is deferred
 	added   time.Time
 	known   *flow // its client's, when it was last added
+	isBegun bool  // see AcquireToFinish
 	blocked *Slot // in place of Run: the slot that a goroutine waits to acquire
 	queued  bool
 	index   int // among the deferred
@@ -215,18 +216,18 @@ func (s *Slot) Acquire() { s.AcquireInOrder(0, nil) }
 // AcquireInOrder is Acquire behind all of the same client's work that has a lower order. If cancel is
 // closed first, it leaves the queue and reports false.
 func (s *Slot) AcquireInOrder(order uint64, cancel <-chan struct{}) bool {
-	return s.acquire(order, false, nil, cancel)
+	return s.acquire(Task{Order: order}, false, cancel)
 }
 
 // AcquireFirst is AcquireInOrder ahead of all of the same client's work.
-func (s *Slot) AcquireFirst(cancel <-chan struct{}) bool { return s.acquire(0, true, nil, cancel) }
+func (s *Slot) AcquireFirst(cancel <-chan struct{}) bool { return s.acquire(Task{}, true, cancel) }
 
 // AcquireOrRefuse is AcquireInOrder for work that is refused if it grows stale, as a Task is. Refuse must close cancel.
 func (s *Slot) AcquireOrRefuse(refuse func(), cancel <-chan struct{}) bool {
-	return s.acquire(0, false, refuse, cancel)
+	return s.acquire(Task{Refuse: refuse}, false, cancel)
 }
 
-func (s *Slot) acquire(order uint64, first bool, refuse func(), cancel <-chan struct{}) bool {
+func (s *Slot) acquire(kind Task, first bool, cancel <-chan struct{}) bool {
 	q := s.queue
 	q.mu.Lock()
 	s.known = q.refresh(s.known, s.client)
@@ -237,7 +238,7 @@ func (s *Slot) acquire(order uint64, first bool, refuse func(), cancel <-chan st
 		if s.granted == nil {
 			s.granted = make(chan struct{}, 1)
 		}
-		t := &Task{Client: s.client, Refuse: refuse, blocked: s, Order: order}
+		t := &Task{Client: s.client, Refuse: kind.Refuse, Order: kind.Order, isBegun: kind.isBegun, blocked: s}
 		q.add(s.known, t)
 		if first {
 			s.known.tasks.MoveToFront(t.element)
@@ -343,10 +344,12 @@ func (q *Queue) add(f *flow, t *Task) {
 		f.since = time.Now()
 		q.waiting.push(f, int64(f.charged), &f.index)
 	}
+	if t.takesTurns() {
+		t.added = time.Now()
+	}
 	if t.Refuse == nil {
 		return
 	}
-	t.added = time.Now()
 	f.refusable[t.Size]++
 	if f.floods() && !q.shedding {
 		q.shedding = true
