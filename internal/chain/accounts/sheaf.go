@@ -2,10 +2,8 @@ package accounts
 
 import (
 	"slices"
-	"unsafe"
 
 	"github.com/tallyport/quillway/ledger"
-	"github.com/tallyport/quillway/ledger/wide"
 )
 
 // Among many accounts a quick block changes only a few in each page. That is too few to fill the lanes of a hash, or to have
@@ -106,11 +104,7 @@ func (h *nodeHasher) flush() {
 	for i := range h.count {
 		h.pairs[2*i], h.pairs[2*i+1] = *h.children[i][0], *h.children[i][1]
 	}
-	if wide.SumsSideBySide(h.count) {
-		wide.SumEach(asArrays(h.sums[:h.count]), unsafe.Slice(&h.pairs[0][0], 2*h.count*len(ledger.Hash{})))
-	} else {
-		hashPairs(h.sums[:h.count], h.pairs[:])
-	}
+	hashPairs(h.sums[:h.count], h.pairs[:])
 	for i := range h.count {
 		*h.into[i] = h.sums[i]
 	}
