@@ -12,12 +12,24 @@ import (
 // Invariant: a producer can make a node late with blocks, but cannot take its processor time away. So arrears excuse no more time
 // than the host has kept within the longest slack, and on a host that keeps none they excuse nothing.
 
-// finished follows a block that has been checked, or that catching up has brought, so long after the node heard of it.
+// finished follows a block that has been checked, so long after the node heard of it.
 func (pm *pacemaker) finished(took time.Duration) {
-	if took <= pm.timing.Slack/2 {
-		return
+	if took > pm.timing.Slack/4 {
+		pm.lag.slowAt = pm.now
 	}
-	// The next block may be large, so the spell lasts for a slack.
+	if took > pm.timing.Slack/2 {
+		pm.noteArrears()
+	}
+}
+
+// caughtUpTo follows a tip that the rules did not see through its votes.
+func (pm *pacemaker) caughtUpTo(height uint64) {
+	pm.lag.fetched, pm.lag.slowAt = height, pm.now
+	pm.noteArrears()
+}
+
+// noteArrears begins a spell or lengthens one. The next block may be large, so it lasts for a slack.
+func (pm *pacemaker) noteArrears() {
 	own, spell := &pm.own, pause{pm.now.Add(-pm.timing.Slack / 2), pm.now.Add(pm.timing.Slack)}
 	if own.arrears = pm.recent(own.arrears); len(own.arrears) > 0 && !own.arrears[len(own.arrears)-1].to.Before(spell.from) {
 		own.arrears[len(own.arrears)-1].to = spell.to

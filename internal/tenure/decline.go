@@ -27,6 +27,9 @@ type lag struct {
 	since  time.Time // when it last lacked none of them
 	seenAt time.Time // when that was last long ago
 
+	slowAt  time.Time // when a block last took it over a quarter of the slack
+	fetched uint64    // the last tip that catching up brought
+
 	resignedAt time.Time // when it last gave a turn up for that
 }
 
@@ -71,5 +74,16 @@ func (pm *pacemaker) noteSetback(next *ledger.Mandate) {
 func (pm *pacemaker) declines() bool {
 	s := pm.setbacks
 	return pm.role == Producer && pm.tip.Window() > 1 && !pm.isActing(pm.self) &&
-		(pm.now.Sub(s.at) < pm.timing.Memory<<s.count || pm.latelyPaused() > pm.timing.Slack/2 || pm.now.Sub(pm.lag.seenAt) < pm.maxSlack())
+		(pm.now.Sub(s.at) < pm.timing.Memory<<s.count || pm.isShortOfTime() || pm.now.Sub(pm.lag.seenAt) < pm.maxSlack())
+}
+
+// isShortOfTime lets short spells count only if they have slowed a block, since every node on a busy host has them.
+func (pm *pacemaker) isShortOfTime() bool {
+	return pm.latelyPaused() > pm.timing.Slack/2 || pm.latelyStarved() > pm.maxSlack()/3 && pm.now.Sub(pm.lag.slowAt) < pm.maxSlack()
+}
+
+// trails reports whether this node has yet to follow a window of blocks by itself. Until then the chain may be far ahead, since
+// the rules take in no certificate above the window.
+func (pm *pacemaker) trails() bool {
+	return pm.lag.fetched > 0 && pm.tip.Height < pm.lag.fetched+pm.tip.Window()
 }

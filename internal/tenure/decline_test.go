@@ -21,9 +21,19 @@ func newQuickBidder(t *testing.T) *observer {
 }
 
 func (o *observer) follows(span time.Duration) {
-	for began := o.now; o.now.Sub(began) < span; o.signsOwn() {
+	for began := o.now; o.now.Sub(began) < span; {
 		o.passes(quickInterval)
+		head, m := o.signers.Next(o.config.Tip).Head, o.State().Mandate
+		head.Turn, head.Producer, head.Mandate = m.Turn, m.Producer().Key, m
+		o.follow(head)
 	}
+}
+
+// follow has the node hold a block before it becomes the tip, as one that keeps up does.
+func (s *subject) follow(head ledger.Head) {
+	signed := ledger.Signing(head.Height, head.Hash())
+	s.show(&tenure.Proof{Statement: signed, Certificate: s.certify(signed)}, head)
+	s.advance(head)
 }
 
 // takesElections reports whether the producer tells a signer that it could lead.
@@ -142,4 +152,19 @@ func TestAStarvedProducerLeadsIfTheJobSoonComesBackToIt(t *testing.T) {
 		isGivenTheJob()
 		require.Equal(t, leads, o.State().Leading)
 	}
+}
+
+func TestAProducerDeclinesElectionsIfItsHostStarvesItAndABlockWasSlow(t *testing.T) {
+	slack := tenure.DefaultTiming.Slack
+	type story struct{ kept, took time.Duration }
+	eachCase(t, map[string]story{sound: {3 * slack, slack / 3}, "it keeps up": {3 * slack, slack / 4}, "its host keeps less": {2 * slack, slack / 3}}, func(t *testing.T, c story, isSound bool) {
+		o := newQuickBidder(t)
+		head := o.signers.Next(o.config.Tip).Head
+		signed := ledger.Signing(head.Height, head.Hash())
+		o.hear(o.signer(1), &tenure.Proof{Statement: signed, Certificate: o.certify(signed)})
+		o.passes(c.took)
+		o.hold(head)
+		o.step(tenure.Starved{For: c.kept})
+		require.Equal(t, !isSound, o.takesElections())
+	})
 }

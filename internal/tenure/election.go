@@ -79,7 +79,7 @@ func (m *Machine) probeWinner() {
 
 // couldLead reports whether this producer would make blocks at once in a new turn.
 func (m *Machine) couldLead() bool {
-	return m.isActive() && m.departure == nil && (m.lead != nil || !m.isSettling()) && !m.pacemaker.declines()
+	return m.isActive() && m.departure == nil && (m.lead != nil || !m.isSettling() && !m.pacemaker.trails()) && !m.pacemaker.declines()
 }
 
 // awaitsWinner reports whether an election is put off for its winner, which can thus delay no turn but its own. One that was

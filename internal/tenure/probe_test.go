@@ -45,16 +45,22 @@ func TestAnElectionWaitsForAWinnerThatHasComeBackFarBehind(t *testing.T) {
 
 func TestAWinnerAnswersOnlyIfItCouldLeadAtOnce(t *testing.T) {
 	type story struct {
-		blocks int // since it came back
-		leaves bool
+		fetched, blocks int // since it came back: those that catching up brought, and those that it then followed
+		leaves          bool
 	}
-	eachCase(t, map[string]story{sound: {quickWindow, false}, "it has just come back": {1, false}, "it is leaving": {quickWindow, true}}, func(t *testing.T, c story, isSound bool) {
+	eachCase(t, map[string]story{
+		sound: {1, quickWindow, false}, "it has just come back": {0, 1, false}, "it is leaving": {0, quickWindow, true},
+		"it is still catching up": {3 * quickWindow, 0, false}, "it has only just caught up": {quickWindow, quickWindow - 1, false},
+	}, func(t *testing.T, c story, isSound bool) {
 		s := newSubject(t, tenure.Producer, withAWindow, func(s *subject) {
 			s.config.Self, s.config.Crypto = winner, tenure.Keys{ChainID: s.chainID, Node: winnerKey}
 		})
 		s.comeBack()
-		for range c.blocks {
+		for range c.fetched {
 			s.advance(s.block(0))
+		}
+		for range c.blocks {
+			s.follow(s.block(0))
 		}
 		if s.step(won); c.leaves {
 			s.step(tenure.Leave{})
