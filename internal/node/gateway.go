@@ -51,14 +51,14 @@ func (l *loop) direct(m *ledger.Mandate, winner ledger.Key) {
 // watchBacklog tells a gateway's rules how long its wallets are waiting.
 func (n *Node) watchBacklog(ctx context.Context) error {
 	for wait.For(ctx, tenure.WaitedEvery(n.chain.Tip())) {
-		overdue, height := n.outbox.Overdue()
+		overdue, owed, height := n.outbox.Overdue()
 		n.noteBacklog(overdue)
 		own := standing.Waits{Backlog: n.outbox.Backlog(), Overdue: overdue, KeptWaiting: n.Backlog() > 0}
 		n.backlog.mu.Lock()
 		n.backlog.own = own
 		n.backlog.mu.Unlock()
 		// The next block may hold the transfer. A producer answers for sending that late, but not for this disk.
-		n.inbox.post(tenure.Waited{Longest: max(overdue-n.chain.WriteTime(height), 0), Height: height})
+		n.inbox.post(tenure.Waited{Longest: max(overdue-n.chain.WriteTime(height), 0), Spare: overdue - owed, Height: height})
 	}
 	return nil
 }

@@ -14,9 +14,6 @@ import (
 
 // finished follows a block that has been checked, so long after the node heard of it.
 func (pm *pacemaker) finished(took time.Duration) {
-	if took > pm.timing.Slack/4 {
-		pm.lag.slowAt = pm.now
-	}
 	if took > pm.timing.Slack/2 {
 		pm.noteArrears()
 	}
@@ -24,7 +21,7 @@ func (pm *pacemaker) finished(took time.Duration) {
 
 // caughtUpTo follows a tip that the rules did not see through its votes.
 func (pm *pacemaker) caughtUpTo(height uint64) {
-	pm.lag.fetched, pm.lag.slowAt = height, pm.now
+	pm.lag.fetched = height
 	pm.noteArrears()
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // A producer that is short of time still wins its share of elections, and each would cost wallets a slow spell and a hand-off. With a
-// window, signers wait for a winner's word that it could lead. So a producer withholds that word while its host keeps pausing it,
+// window, signers wait for a winner's word that it could lead. So a producer withholds that word while its host starves it,
 // and for a while after it has lagged the chain or lost a tenure. Only its own judgement counts.
 //
 // Invariant: liars cannot make a producer refuse a turn that the ring gives it, since it may be the only honest one. They can
@@ -27,8 +27,7 @@ type lag struct {
 	since  time.Time // when it last lacked none of them
 	seenAt time.Time // when that was last long ago
 
-	slowAt  time.Time // when a block last took it over a quarter of the slack
-	fetched uint64    // the last tip that catching up brought
+	fetched uint64 // the last tip that catching up brought
 
 	resignedAt time.Time // when it last gave a turn up for that
 }
@@ -74,12 +73,12 @@ func (pm *pacemaker) noteSetback(next *ledger.Mandate) {
 func (pm *pacemaker) declines() bool {
 	s := pm.setbacks
 	return pm.role == Producer && pm.tip.Window() > 1 && !pm.isActing(pm.self) &&
-		(pm.now.Sub(s.at) < pm.timing.Memory<<s.count || pm.isShortOfTime() || pm.now.Sub(pm.lag.seenAt) < pm.maxSlack())
+		(pm.now.Sub(s.at) < pm.timing.Memory<<s.count || pm.isShortOfTime() || pm.now.Sub(pm.lag.seenAt) < pm.maxSlack() || pm.mayBeDraining())
 }
 
-// isShortOfTime lets short spells count only if they have slowed a block, since every node on a busy host has them.
+// isShortOfTime lets short spells count only under load. A producer on standby keeps up in spite of them, and then leads slowly.
 func (pm *pacemaker) isShortOfTime() bool {
-	return pm.latelyPaused() > pm.timing.Slack/2 || pm.latelyStarved() > pm.maxSlack()/3 && pm.now.Sub(pm.lag.slowAt) < pm.maxSlack()
+	return pm.latelyPaused() > pm.timing.Slack/2 || pm.latelyStarved() > pm.maxSlack()/4 && pm.tipIsBusy()
 }
 
 // trails reports whether this node has yet to follow a window of blocks by itself. Until then the chain may be far ahead, since

@@ -154,17 +154,29 @@ func TestAStarvedProducerLeadsIfTheJobSoonComesBackToIt(t *testing.T) {
 	}
 }
 
-func TestAProducerDeclinesElectionsIfItsHostStarvesItAndABlockWasSlow(t *testing.T) {
+// followsLoad has the node follow blocks that carry so many transfers a second, with the first dated so long after the tip.
+func (o *observer) followsLoad(rate uint32, span, gap time.Duration) {
+	for began := o.now; o.now.Sub(began) < span; gap = quickInterval {
+		o.passes(quickInterval)
+		head, m := o.signers.Next(o.config.Tip).Head, o.State().Mandate
+		head.Turn, head.Producer, head.Mandate, head.Count = m.Turn, m.Producer().Key, m, rate/uint32(time.Second/quickInterval)
+		head.TimeMillis = o.config.Tip.TimeMillis + uint64(gap.Milliseconds())
+		o.follow(head)
+	}
+}
+
+func TestUnderLoadAProducerDeclinesElectionsWhileItsHostStarvesIt(t *testing.T) {
 	slack := tenure.DefaultTiming.Slack
-	type story struct{ kept, took time.Duration }
-	eachCase(t, map[string]story{sound: {3 * slack, slack / 3}, "it keeps up": {3 * slack, slack / 4}, "its host keeps less": {2 * slack, slack / 3}}, func(t *testing.T, c story, isSound bool) {
+	type story struct {
+		kept time.Duration
+		rate uint32
+	}
+	eachCase(t, map[string]story{sound: {3 * slack, heavyRate}, "blocks are light": {3 * slack, lightRate}, "its host keeps less": {2 * slack, heavyRate}}, func(t *testing.T, c story, isSound bool) {
 		o := newQuickBidder(t)
-		head := o.signers.Next(o.config.Tip).Head
-		signed := ledger.Signing(head.Height, head.Hash())
-		o.hear(o.signer(1), &tenure.Proof{Statement: signed, Certificate: o.certify(signed)})
-		o.passes(c.took)
-		o.hold(head)
+		o.followsLoad(c.rate, 2*slack, quickInterval)
 		o.step(tenure.Starved{For: c.kept})
 		require.Equal(t, !isSound, o.takesElections())
+		o.followsLoad(c.rate, 7*slack, quickInterval)
+		require.True(t, o.takesElections())
 	})
 }

@@ -68,8 +68,11 @@ func (pm *pacemaker) heldOverPart() time.Duration {
 	if pm.overloadPart() > 0 {
 		since /= 2
 	}
-	fallen := time.Duration(float64(since/drainParts) * max(float64(since)/float64(pm.timing.Drain), 1))
-	return max(pm.complaints.heldOver.wait+pm.overloadPart()-fallen, 0)
+	return max(pm.complaints.heldOver.wait+pm.overloadPart()-pm.fallenAfter(since), 0)
+}
+
+func (pm *pacemaker) fallenAfter(since time.Duration) time.Duration {
+	return time.Duration(float64(since/drainParts) * max(float64(since)/float64(pm.timing.Drain), 1))
 }
 
 // overloadPart is what an overload adds to the ceiling. The hand-off that completes a lap is to the producer that had the job as

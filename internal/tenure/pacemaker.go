@@ -13,7 +13,7 @@ import (
 //
 // It sees no block, vote or record. The rules tell it what has happened and ask for its judgement, mostly through the methods
 // in this file, and never touch its fields. Its timeouts are in watch.go, heads.go, owndelay.go, arrears.go and probe.go; its gateways' complaints
-// in backlog.go, overdue.go, heldover.go, credit.go, inherit.go and overwork.go; and who is passed over in passover.go, behind.go and decline.go.
+// in backlog.go, overdue.go, heldover.go, aftermath.go, credit.go, inherit.go and overwork.go; and who is passed over in passover.go, behind.go and decline.go.
 type pacemaker struct {
 	*view
 	rules pacedRules
@@ -23,6 +23,7 @@ type pacemaker struct {
 	failures   failures
 	setbacks   setbacks
 	lag        lag
+	outage     outage
 	slack      time.Duration // grows by an eighth of each rung that makes no block, and falls to twice what a block needed
 	votesTook  time.Duration // about the longest that a recent block has taken, from its proposal to its signature
 	heldUpAt   time.Time     // when a block last took far longer than that
@@ -68,7 +69,7 @@ func newPacemaker(v *view, rules pacedRules) pacemaker {
 			cutOffAt: v.now, early: map[ledger.Key]*Complaint{}, credit: map[ledger.Key]*credit{}, inherited: map[ledger.Key]inheritance{},
 			overworkedBy: map[ledger.Key]bool{},
 		},
-		failures: failures{at: map[ledger.Key]time.Time{}}, behindAt: map[ledger.Key]time.Time{},
+		failures: failures{at: map[ledger.Key]time.Time{}}, behindAt: map[ledger.Key]time.Time{}, outage: outage{awayAt: v.now},
 	}
 	pm.caughtUp()
 	return pm
@@ -139,6 +140,7 @@ func (pm *pacemaker) beforeTip(tip *ledger.Tip) (overdue time.Duration) {
 		pm.complaints.resumed = tip.Height
 	}
 	pm.noteCarried(tip)
+	pm.noteOutage(tip)
 	pm.watch.signedAt = pm.now
 	return overdue
 }
@@ -157,6 +159,7 @@ func (pm *pacemaker) afterTip(overdue time.Duration) {
 // judge looks for a cause to end the rung, unless it has one.
 func (pm *pacemaker) judge() {
 	pm.noteLag()
+	pm.noteAbsence()
 	if overdue := pm.overdue(); pm.votes() && pm.rules.isActive() && pm.inForce() &&
 		(overdue > pm.timing.Slack/3 && !pm.rules.awaitsProposal() || overdue > pm.timing.Slack/8 && pm.watch.awaitsFirst) {
 		pm.probe()
