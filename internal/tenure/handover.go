@@ -28,6 +28,9 @@ const misledMemories = 10
 
 // admit takes a new mandate that has been checked. It is from this node if it was made here.
 func (m *Machine) admit(from ledger.Key, mandate *ledger.Mandate) {
+	if from == m.self && mandate.Turn.Elected() && m.handsOn() {
+		return // signers are asking for the hand-off, which voids the election
+	}
 	yields := m.isActing(from) && mandate.Producer().Key == m.self
 	if !m.canHandOver(mandate) || from != m.self && !yields { // anyone else who tells of it has opened it
 		m.open(mandate)
@@ -49,7 +52,11 @@ func (m *Machine) canHandOver(next *ledger.Mandate) bool {
 	if m.role != Producer || m.tip.Window() == 1 || !m.inForce() || !m.pacemaker.eligible(next.Producer().Key) {
 		return false
 	}
-	return next.Turn.Elected() && next.Turn.Rung() == m.mandate.Turn.Rung() && m.pacemaker.cause() == ledger.CauseNone || m.isHandedOn(next)
+	if next.Turn.Elected() {
+		return next.Turn.Rung() == m.mandate.Turn.Rung() && (m.pacemaker.cause() == ledger.CauseNone || m.isBeingHandedOn())
+	}
+	successor, _ := m.nextHandOff()
+	return !next.Turn.After(successor) && m.isBeingHandedOn()
 }
 
 func (m *Machine) isHeldBack(turn ledger.Turn) bool {

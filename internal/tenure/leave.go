@@ -30,14 +30,16 @@ type departure struct {
 	announced *ledger.Mandate // the last turn that it has offered to hand on
 }
 
-// handsOn reports whether this producer leads a turn that it wants another to take over.
+// handsOn reports whether this producer leads a turn that it wants another to take over. If a winner is already doing so, a
+// hand-off would only end that one's turn as it began.
 func (m *Machine) handsOn() bool {
-	return m.departure != nil && m.lead != nil && m.pacemaker.hasStandby()
+	isElecting := m.handOver.mandate != nil && m.handOver.mandate.Turn.Elected()
+	return m.departure != nil && m.lead != nil && !isElecting && m.pacemaker.hasStandby()
 }
 
 // continueLeaving follows this node's proposals of a step. It also leads the turns that the ring gives it meanwhile.
 func (m *Machine) continueLeaving() {
-	if !m.handsOn() {
+	if !m.handsOn() && !m.isHandingOver() {
 		return
 	}
 	d := m.departure
@@ -50,14 +52,13 @@ func (m *Machine) continueLeaving() {
 	}
 }
 
-// isHandedOn reports whether a mandate follows a producer that is leaving. A hostile one gains nothing by saying that it is:
-// the mandate is held back only while its blocks come on time, and no gateway complains.
-func (m *Machine) isHandedOn(next *ledger.Mandate) bool {
+// isBeingHandedOn reports whether the acting producer is leaving. A hostile one gains nothing by saying that it is:
+// a mandate is held back only while its blocks come on time, and no gateway complains.
+func (m *Machine) isBeingHandedOn() bool {
 	pm, patience := &m.pacemaker, m.timing.Slack/4
 	last := m.window.highest(func(b *block) bool { return b.proposal != nil })
-	successor, _ := m.nextHandOff()
-	return (m.handsOn() || pm.hasResigned()) && !next.Turn.Elected() && !next.Turn.After(successor) &&
-		last != nil && m.now.Sub(last.seenAt) < m.tip.BlockInterval()+2*patience && pm.overdue() < patience && pm.complainers() == 0
+	return (m.handsOn() || pm.hasResigned()) && last != nil &&
+		m.now.Sub(last.seenAt) < m.tip.BlockInterval()+2*patience && pm.overdue() < patience && pm.complainers() == 0
 }
 
 // hasLeft is true at once if no block could be signed anyway, as when a whole network is stopped.
@@ -65,7 +66,12 @@ func (m *Machine) hasLeft() bool {
 	if m.departure == nil {
 		return false
 	}
-	return !m.isActive() || m.anchors.Halted || !m.pacemaker.reachesQuorum() || m.tip.Height >= m.departure.owed && !m.handsOn() && !m.isAboutToLead()
+	return !m.isActive() || m.anchors.Halted || !m.pacemaker.reachesQuorum() || m.tip.Height >= m.departure.owed && !m.handsOn() && !m.isHandingOver() && !m.isAboutToLead()
+}
+
+// isHandingOver reports whether this producer is leaving, and the next turn's mandate has been made.
+func (m *Machine) isHandingOver() bool {
+	return m.departure != nil && m.lead != nil && m.handOver.mandate != nil
 }
 
 // isAboutToLead reports whether a turn is on its way to this producer, which then does better to take it and hand it on.

@@ -55,6 +55,47 @@ func TestAProducerThatLeavesMakesBlocksUntilItsTurnIsHandedOver(t *testing.T) {
 	require.True(t, s.State().HasLeft)
 }
 
+func TestAStopThatMeetsAnElectionMakesOneNewTurn(t *testing.T) {
+	for _, stopsFirst := range []bool{true, false} {
+		s, last := leadingBesideAStandby(t)
+		s.step(tenure.Connected{Peer: winner})
+		election, next := s.election(2, winner), s.handOff()
+		if stopsFirst {
+			s.step(tenure.Leave{})
+			s.askFor(election)
+			require.Empty(t, s.told(election))
+			s.askFor(next)
+		} else {
+			s.askFor(election)
+			s.step(tenure.Leave{})
+			s.wait(tenure.DefaultTiming.Heartbeat)
+			next = election
+		}
+		require.Equal(t, stopsFirst, s.saidResigned())
+		require.Equal(t, turn(0), s.State().Mandate.Turn)
+		require.False(t, s.State().HasLeft)
+		s.deliver(last)
+		s.hear(s.signer(1), s.proof(ledger.KindPledge, 0, last))
+		require.Equal(t, next.Turn, s.State().Mandate.Turn)
+	}
+}
+
+func TestAResignationDoesNotMakeAProducerOpenAnElectionEarly(t *testing.T) {
+	for _, resignsFirst := range []bool{true, false} {
+		s, _ := watchingProducer(t, winnerKey)
+		resigned := &tenure.Heartbeat{Turn: turn(0), Resigned: true}
+		if resignsFirst {
+			s.hear(producer, resigned)
+		}
+		s.askFor(s.election(2, winner))
+		s.hear(producer, resigned)
+		s.wait(quickInterval / 2)
+		require.False(t, s.State().Leading)
+		s.wait(tenure.DefaultTiming.Slack / 2)
+		require.True(t, s.State().Leading, "a hostile producer puts the election off")
+	}
+}
+
 func TestAProducerThatNobodyCouldFollowLeavesOnceItsBlocksAreSigned(t *testing.T) {
 	s, first := leadingBesideAStandby(t)
 	s.step(tenure.Leave{})
