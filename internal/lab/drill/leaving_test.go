@@ -15,7 +15,7 @@ func TestInSimulatedTimeAProducerThatIsStoppedHandsOnWithNoGap(t *testing.T) {
 	stopInTurn(t, time.Minute, Targets{Gap: 300 * time.Millisecond, P99: time.Second})
 }
 
-// A stop that meets an election makes two or three turns in a row, each with its own gap.
+// A stop and an election may follow each other closely, each with its own gap.
 func TestInSimulatedTimeStopsAmidElectionsKeepTheWaitUnderASecond(t *testing.T) {
 	stopInTurn(t, 4*time.Second, Targets{})
 }
