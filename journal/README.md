@@ -165,6 +165,8 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [A private network](a-private-network.md)
 - [A quorum of keepers](a-quorum-of-keepers.md)
 - [A second try leaves its region](a-second-try-leaves-its-region.md)
+- [A signer that is behind](a-signer-that-is-behind.md)
+- [A cold start waits for a quorum to load, and not for the slowest](a-start-that-waits-for-a-quorum.md)
 - [A node that gets no blocks says so](a-stuck-node-says-so.md)
 - [A wallet for refs on the chain](a-wallet-for-refs-on-the-chain.md)
 - [A bucket is a whole backup](a-whole-backup.md)
@@ -207,6 +209,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Do the old bugs stay fixed under version 4?](old-bugs-on-version-4.md)
 - [One choice of pace](one-choice-of-pace.md)
 - [One deadline for a turn's first proposal](one-deadline-for-a-first-proposal.md)
+- [One stripe for a quick block](one-stripe-for-a-quick-block.md)
 - [One table of what a bucket lacks](one-table-of-damage.md)
 - [One function gives every verdict](one-verdict.md)
 - [Overload among quick blocks](overload-among-quick-blocks.md)
@@ -226,6 +229,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Checks in one runner, longest first](short-checks.md)
 - [Shorter and rarer hand-offs](shorter-and-rarer-hand-offs.md)
 - [Status as part of the signed chain](signed-status.md)
+- [Sixteen hashes at a time](sixteen-hashes-at-a-time.md)
 - [An hour's soak](soak.md)
 - [Spare Bitcoin nodes](spare-bitcoin-nodes.md)
 - [Suspicions about the connectors](suspicions-about-connectors.md)
@@ -243,9 +247,11 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Are the known bugs fixed, each with a test?](trying-the-known-bugs-fixes.md)
 - [Watching a network](watching-a-network.md)
 - [What a refounding keeps](what-a-refounding-keeps.md)
+- [What a wallet cannot prevent](what-a-wallet-cannot-prevent.md)
 - [What a whole bucket is](what-a-whole-bucket-is.md)
 - [What a `cancel` that succeeds means](what-cancel-means.md)
 - [What a client can make a pool do](what-clients-cost-a-pool.md)
+- [What only a new rule, or outside knowledge, can close](what-only-a-new-rule-can-close.md)
 - [What testers found after e266838b](what-testers-found.md)
 - [Which losses and wrong answers rule version 4 ends](what-version-4-ends.md)
 - [Where the time goes, with 200 signers and quick blocks](where-the-time-goes.md)

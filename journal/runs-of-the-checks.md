@@ -29,3 +29,5 @@ Runs 0 to 3 shared the machine with other work that had a higher priority, and g
 | 20 | e266838b, by the project's CI | 1,167 s | None | None |
 | 21 | fb394482, with the first cures | 1,826 s, beside other work at a load of up to 490 | Two tests of the wallets' commands, one of TypeScript's, and the planted bugs of four packages | A race in a new fixture of `salvage`, since mended. An example of TypeScript's guide to money printed `anchored` for `confirmed`; nothing was changed. |
 | 22 | b06d27e8 | 1,325 s, beside other work at a load of up to 440 | None | None |
+| 23 | a6a32654 | 993 s | None | None |
+| 24 | a6a32654, by the project's CI | 1,086 s | None | `TestAnEmptyNodeCatchesUpHoweverLongTheTurnHasLasted`, under the race detector. It was the product's fault: a node kept asking peers that it had caught lying. |

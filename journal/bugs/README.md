@@ -768,6 +768,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A payout that was cancelled on another machine went on with its pending rows](bug-e266838b-K12.md)
 - [bucket verify passed a copy that lacked its newest objects](bug-e266838b-K13.md)
 - [A refusal showed a stranger whether a nonce or ref was used](bug-e266838b-K15.md)
+- [A browser put its pass in URLs, where a proxy's log kept it](bug-e266838b-K16.md)
 - [A thief could pin a false address on a node for good](bug-e266838b-K17.md)
 - [A credit that failed only at the commit held up all later deposits](bug-e266838b-K18.md)
 - [Anchors and bids stopped beside a healthy spare Bitcoin node](bug-e266838b-K19.md)
@@ -775,6 +776,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Nobody could approve between a notice and its change](bug-e266838b-K28.md)
 - [A mistaken rollback destroyed a signer's votes](bug-e266838b-K3.md)
 - [A row that said `pesos` paid dollars](bug-e266838b-K4.md)
+- [A request that its second gateway refused waited for a frozen first](bug-e266838b-K41.md)
 - [Two commands did not say what they were waiting for](bug-e266838b-K45.md)
 - [A replaced key kept powers that nobody had told its owner of](bug-e266838b-K5.md)
 - [With no right to delete, a bucket stopped being a backup](bug-e266838b-K8.md)
@@ -788,6 +790,9 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [bucket verify never looked at a guest's history](bug-e266838b-backups-5.md)
 - [One damaged manifest kept a restored network at block 0](bug-e266838b-backups-7.md)
 - [set-aside needed rights that the manual does not ask for](bug-e266838b-backups-8.md)
+- [A bank file's charges were ignored, and its day was the machine's](bug-e266838b-bank-files.md)
+- [Last balances with no notes founded an open network, and no check showed it](bug-e266838b-bare-last-balances.md)
+- [After a refounding, `cancel --all` left what was pending from below rule version 4](bug-e266838b-cancel-all-and-old-rows.md)
 - [A keeper that started before its bucket was mounted never stood in](bug-e266838b-coldstart-1.md)
 - [One unreadable object stopped a keeper's tail and snapshots](bug-e266838b-coldstart-10.md)
 - [One dead bucket that two gateways shared held a cold start up for good](bug-e266838b-coldstart-2.md)
@@ -805,6 +810,9 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [`rekey` did not say that a replaced key was still a follower](bug-e266838b-doors-1.md)
 - [A stranger could learn whether an address was a customer's](bug-e266838b-doors-2.md)
 - [A stranger's refused change of keys cost a look-up for each generation](bug-e266838b-doors-3.md)
+- [The explorer misled in eight ways](bug-e266838b-explorer.md)
+- [A new notifier missed deposits if a fast clock had dated its first accounts](bug-e266838b-first-accounts-by-a-fast-clock.md)
+- [One gateway's word that a receiver was frozen had an order rejected for good](bug-e266838b-frozen-by-one-gateways-word.md)
 - [A payment that left just the reserve, and then a close, made every pool spin for good](bug-e266838b-inputs-1.md)
 - [Small payments to an account with unfunded bulk transfers stopped blocks for a minute](bug-e266838b-inputs-2.md)
 - [A gateway said that no block had a row which it had confirmed](bug-e266838b-inputs-3.md)
@@ -855,6 +863,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [One failed call stranded a node on a stale spare Bitcoin node for a minute](bug-e266838b-marks-5.md)
 - [A stream went on without telling of a reorg that took its anchor away](bug-e266838b-marks-6.md)
 - [A wait for `final` hung at a gateway that knew that it could not answer](bug-e266838b-marks-7.md)
+- [Three differences from banks' files and from Bitcoin Core](bug-e266838b-outside-formats.md)
 - [An approved payout was paid again from another account](bug-e266838b-payouts-1.md)
 - [`--record-checked` passed payments that it had never listed](bug-e266838b-payouts-10.md)
 - [A sorted copy on a second machine paid a fifth of the rows twice](bug-e266838b-payouts-12.md)
@@ -894,9 +903,11 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A new pain.001 passed for paid on a second machine](bug-e266838b-public-4.md)
 - [A link with sorted fields was paid when cut short, and again when whole](bug-e266838b-public-6.md)
 - [A payment was rejected because of a freeze that was ordered after it](bug-e266838b-queues-1.md)
-- [An order that is held back loses its funds to a later one](bug-e266838b-queues-2.md)
+- [An order that was held back lost its funds to a later one](bug-e266838b-queues-2.md)
 - [The upgrade from version 5 waited without limit, and stopped the running replicas](bug-e266838b-queues-3.md)
 - [An unfreeze overtook an earlier rekey, and the stolen key spent](bug-e266838b-queues-4.md)
+- [After a refounding, a refund's retry failed with a bare `not_found`](bug-e266838b-refund-after-a-refounding.md)
+- [A client that sent many paid batches again never got an answer to any](bug-e266838b-resent-batches-never-finish.md)
 - [A cold start replaced blocks that its bucket said it had had](bug-e266838b-restores-1.md)
 - [verify passed a bucket whose snapshot had lost its mandate](bug-e266838b-restores-2.md)
 - [A restore replayed up to lost heads, and stayed there](bug-e266838b-restores-3.md)
@@ -908,6 +919,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [`cancel --ref` of a resent pain.001's `MsgId` cancelled nothing](bug-e266838b-rows-5.md)
 - [A draft that was corrected stopped later payouts](bug-e266838b-rows-6.md)
 - [`cancel --ref` called paid rows cancelled](bug-e266838b-rows-7.md)
+- [A large payout with unequal rows and no refs could not be drafted for co-signers](bug-e266838b-rows-8.md)
 - [`cancel --all` closed the refs of a draft that was long dead](bug-e266838b-rows-9.md)
 - [A private network whose founders had been replaced never came back from its buckets](bug-e266838b-runbook-1.md)
 - [last-balances left out what a guest had archived](bug-e266838b-runbook-10.md)
@@ -956,6 +968,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A stall made every hold of a call pay a new pocket's two reserves](bug-e266838b-tills-7.md)
 - [A pocket that was admitted four times could not be read by its address](bug-e266838b-tills-8.md)
 - [A link whose bill was a number stopped later payouts to that shop](bug-e266838b-tills-9.md)
+- [A book that could not be written said nothing, and lost a person's word](bug-e266838b-unsaved-book.md)
 - [Publishing closed a paid ref as rejected](bug-e266838b-upgrades-1.md)
 - [After one accept, a restored store paid old refs again](bug-e266838b-upgrades-2.md)
 - [An account with old payments that had no ref could never be published](bug-e266838b-upgrades-3.md)
