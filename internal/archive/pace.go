@@ -36,3 +36,25 @@ func paceFor(heads []ledger.Signed, tip *ledger.Tip, waiting uint64) float64 {
 	hurry := 1 + float64(waiting*SegmentBlocks)*interval/hurryAfter.Seconds()
 	return paceFactor * hurry * max(transfers, float64(tip.Count)) * float64(ledger.MinTransferBytes) / interval
 }
+
+// Sealing shares the gateway's cores with payments too. Done at once, it takes two or three of them for a moment, and on a busy gateway
+// the payments of that moment are the slowest of all. So it goes a few blocks at a time, and rests in between, unless another
+// segment waits. See journal/a-gateways-bursts.md.
+const (
+	spreadBlocks = 2
+	// spreadPerTransfer is about four times what sealing one takes.
+	spreadPerTransfer = 16 * time.Microsecond
+	longestSpread     = 4 * time.Second
+)
+
+// spreadFor returns over how long to seal a segment. That is at most half of the time until the next is due, and 0 for a quiet one.
+func spreadFor(heads []ledger.Signed, tip *ledger.Tip) time.Duration {
+	var spread time.Duration
+	for i := range heads {
+		spread += time.Duration(heads[i].Count) * spreadPerTransfer
+	}
+	if spread < tip.BlockInterval() {
+		return 0
+	}
+	return min(spread, SegmentBlocks*tip.BlockInterval()/2, longestSpread)
+}

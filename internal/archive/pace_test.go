@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,4 +70,22 @@ func TestThePaceKeepsUpWithTheChainAndLeavesMostOfTheLink(t *testing.T) {
 	require.Greater(t, paceFor(busy, &tip, tip.BlocksIn(6*hurryAfter, 0)/SegmentBlocks), linkBytesPerSecond, "an hour's backlog may fill the link")
 	tip.Count = busy[0].Count
 	require.InDelta(t, usual, paceFor(nil, &tip, 0), 1)
+}
+
+func TestASpreadSegmentIsSealedLongBeforeTheNextIsDue(t *testing.T) {
+	tip := *tell(0, 1).genesis.Tip()
+	for _, intervalMs := range []uint32{50, 100, 2000} {
+		tip.Settings = new(*tip.Settings)
+		tip.Settings.SetPace(ledger.Pace{IntervalMillis: intervalMs})
+		spreadAt := func(rate float64) time.Duration {
+			heads := make([]ledger.Signed, SegmentBlocks)
+			for i := range heads {
+				heads[i].Count = uint32(rate * tip.BlockInterval().Seconds())
+			}
+			return spreadFor(heads, &tip)
+		}
+		require.Zero(t, spreadAt(100))
+		require.Greater(t, spreadAt(30_000), time.Second)
+		require.LessOrEqual(t, spreadAt(1e6), SegmentBlocks*tip.BlockInterval()/2)
+	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive/runs"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -132,7 +133,11 @@ func (a *Archive) sealFromDisk(ctx context.Context, segment uint64) (*manifest, 
 	if err != nil {
 		return nil, err
 	}
-	return a.seal(ctx, heads, func(_ context.Context, head *ledger.Head) (*ledger.Block, error) { return a.onDisk(head), nil })
+	var spread time.Duration
+	if (segment+1)*SegmentBlocks == a.Due() { // no other waits
+		spread = spreadFor(heads, a.chain.Tip())
+	}
+	return a.seal(ctx, heads, spread, func(_ context.Context, head *ledger.Head) (*ledger.Block, error) { return a.onDisk(head), nil })
 }
 
 // onDisk returns a block, or nil if the disk cannot give it.
@@ -177,12 +182,12 @@ func (source bodySource) readAhead(ctx context.Context, heads []ledger.Signed) (
 }
 
 // seal writes a segment, which is partial if the source lacks some of it. The manifest comes last, so a crash
-// before it leaves only objects that the next try writes again.
-func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySource) (*manifest, error) {
+// before it leaves only objects that the next try writes again. It takes its blocks evenly over at least so long.
+func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, spread time.Duration, source bodySource) (*manifest, error) {
 	m := &manifest{span: span{heads[0].Height / SegmentBlocks, 1}, marks: []mark{markOf(heads)}, sound: true}
 	noteReadBack, noteSized := a.beginReading(m.first), a.table.beginCheck(m.first, false)
 	pages, table := &pageWriter{uploader: a.newUploader(objectsAtOnce), manifest: m}, a.newParquetWriter()
-	entries, err := a.sealBlocks(ctx, heads, source, pages, table)
+	entries, err := a.sealBlocks(ctx, heads, spread, source, pages, table)
 	if err := cmp.Or(err, pages.finish(), table.finish()); err != nil {
 		return nil, err
 	}
@@ -204,8 +209,15 @@ func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySo
 
 // sealBlocks gives a segment's blocks to both writers, and returns their entries for the index. Reading, the pages, the
 // table and the entries are stages that work side by side, on a few blocks at a time.
-func (a *Archive) sealBlocks(ctx context.Context, heads []ledger.Signed, source bodySource, pages *pageWriter, table *parquetWriter) (entries [][]runs.Entry, err error) {
-	ahead, err := source.readAhead(ctx, heads)
+func (a *Archive) sealBlocks(ctx context.Context, heads []ledger.Signed, spread time.Duration, source bodySource, pages *pageWriter, table *parquetWriter) (entries [][]runs.Entry, err error) {
+	began, step := time.Now(), aheadBlocks
+	if spread > 0 {
+		step = spreadBlocks
+	}
+	read := func(first int) ([]*ledger.Block, error) {
+		return source.readAhead(ctx, heads[first:min(first+step, len(heads))])
+	}
+	ahead, err := read(0)
 	for err == nil && len(ahead) > 0 {
 		first, blocks := len(entries), ahead
 		for i, block := range blocks {
@@ -216,7 +228,7 @@ func (a *Archive) sealBlocks(ctx context.Context, heads []ledger.Signed, source 
 		}
 		var stages errgroup.Group
 		stages.Go(func() (err error) {
-			ahead, err = source.readAhead(ctx, heads[first+len(blocks):])
+			ahead, err = read(first + len(blocks))
 			return err
 		})
 		stages.Go(func() (err error) {
@@ -238,7 +250,9 @@ func (a *Archive) sealBlocks(ctx context.Context, heads []ledger.Signed, source 
 		for i, block := range blocks {
 			entries = append(entries, runs.EntriesOf(block, ids[i]))
 		}
-		err = stages.Wait()
+		if err = stages.Wait(); err == nil && spread > 0 {
+			wait.For(ctx, spread*time.Duration(len(entries))/SegmentBlocks-time.Since(began))
+		}
 	}
 	if err != nil {
 		return nil, err

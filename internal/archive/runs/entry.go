@@ -174,19 +174,38 @@ func sortPile(pile []Entry) {
 
 // MergeSorted returns the entries of sorted lists, of which there is at least one, in order.
 func MergeSorted(lists [][]Entry) []Entry {
+	count := countEntries(lists)
+	return mergeUsing(make([]Entry, count), make([]Entry, count), lists)
+}
+
+func countEntries(lists [][]Entry) (count int) {
+	for _, list := range lists {
+		count += len(list)
+	}
+	return count
+}
+
+// mergeUsing is MergeSorted with two lists of the result's length to work in. It returns the first of them, or else the only list.
+// A new list for each step would make seven times the entries in garbage, and wallets would wait for the collector.
+func mergeUsing(merged, spare []Entry, lists [][]Entry) []Entry {
 	if len(lists) == 1 {
 		return lists[0]
 	}
-	left, right := MergeSorted(lists[:len(lists)/2]), MergeSorted(lists[len(lists)/2:])
-	merged := make([]Entry, 0, len(left)+len(right))
-	for len(left) > 0 && len(right) > 0 {
-		if right[0].less(left[0]) {
-			merged, right = append(merged, right[0]), right[1:]
-		} else {
-			merged, left = append(merged, left[0]), left[1:]
-		}
+	half := len(lists) / 2
+	cut := countEntries(lists[:half])
+	left, right := mergeUsing(spare[:cut], merged[:cut], lists[:half]), mergeUsing(spare[cut:], merged[cut:], lists[half:])
+	var l, r int
+	for l < len(left) && r < len(right) {
+		// Keys are random, so a branch here would be guessed wrong half of the time.
+		pair := [2]Entry{left[l], right[r]}
+		_, borrow := bits.Sub64(uint64(pair[1].Place), uint64(pair[0].Place), 0)
+		_, isRight := bits.Sub64(pair[1].Key, pair[0].Key, borrow)
+		merged[l+r] = pair[isRight&1]
+		l, r = l+1-int(isRight), r+int(isRight)
 	}
-	return append(append(merged, left...), right...)
+	copy(merged[l+r:], left[l:])
+	copy(merged[l+r:], right[r:])
+	return merged
 }
 
 // Between returns the entries of a sorted list from low up to but excluding high.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -120,4 +121,38 @@ func FuzzPageOfARun(f *testing.F) {
 			require.True(t, !e.less(low) && e.less(high))
 		}
 	})
+}
+
+// blocksOfEntries are those of 14 s of a country's quick blocks, which fill an index's memory.
+func blocksOfEntries() (lists [][]Entry) {
+	for height := range uint64(140) {
+		entries := make([]Entry, 15_000)
+		for i := range entries {
+			entries[i] = Entry{rand.Uint64N(kindsEnd), chain.At(height+1, i)}
+		}
+		lists = append(lists, sorted(entries))
+	}
+	return lists
+}
+
+type discarded struct{ Objects }
+
+func (discarded) Put(context.Context, string, []byte) error { return nil }
+
+func BenchmarkWrite(b *testing.B) {
+	s, lists := NewStore(discarded{}, Sizes{PageEntries: 512, PartPages: 1024}, 1), blocksOfEntries()
+	b.ReportAllocs()
+	for b.Loop() {
+		require.NoError(b, s.Write(b.Context(), new(Run), lists...))
+	}
+}
+
+func TestWritingARunMakesLittleGarbage(t *testing.T) {
+	const entriesBytes = 140 * 15_000 * 16
+	s, lists := NewStore(discarded{}, Sizes{PageEntries: 512, PartPages: 1024}, 1), blocksOfEntries()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	require.NoError(t, s.Write(t.Context(), new(Run), lists...))
+	runtime.ReadMemStats(&after)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(3*entriesBytes))
 }

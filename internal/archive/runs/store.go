@@ -50,8 +50,8 @@ func NewStore(objects Objects, sizes Sizes, cachedDirectories int) *Store {
 // Forget empties the cache.
 func (s *Store) Forget() { s.directories.Purge() }
 
-// Write stores the entries of sorted lists as a run's parts. It merges about a part's worth at a time, so it needs
-// little memory besides the lists.
+// Write stores the entries of sorted lists as a run's parts. It merges about a page of each at a time, so it needs
+// little memory besides the lists and one part.
 func (s *Store) Write(ctx context.Context, run *Run, lists ...[]Entry) error {
 	var samples []Entry
 	for _, list := range lists {
@@ -60,23 +60,28 @@ func (s *Store) Write(ctx context.Context, run *Run, lists ...[]Entry) error {
 		}
 	}
 	slices.SortFunc(samples, Compare)
-	var merged []Entry // and not yet written
-	for low, partEntries := (Entry{}), s.PartPages*s.PageEntries; low != End; {
+	partEntries, step := s.PartPages*s.PageEntries, min(len(lists), s.PartPages)
+	merged := make([]Entry, 0, min(countEntries(lists), partEntries+(step+len(lists))*s.PageEntries)) // and not yet written
+	var spare []Entry
+	pieces := make([][]Entry, len(lists))
+	for low := (Entry{}); low != End && len(lists) > 0; {
 		high := End
-		if len(samples) > s.PartPages {
-			high, samples = samples[s.PartPages], samples[s.PartPages:]
+		if len(samples) > step {
+			high, samples = samples[step], samples[step:]
 		}
-		pieces := [][]Entry{merged}
-		for _, list := range lists {
-			pieces = append(pieces, Between(list, low, high))
+		for i, list := range lists {
+			pieces[i] = Between(list, low, high)
 		}
-		for merged, low = MergeSorted(pieces), high; len(merged) >= partEntries || low == End && len(merged) > 0; {
+		had, count := len(merged), countEntries(pieces)
+		merged, spare = slices.Grow(merged, count), slices.Grow(spare, count)
+		merged = append(merged, mergeUsing(merged[had:had+count], spare[:count], pieces)...)
+		for low = high; len(merged) >= partEntries || low == End && len(merged) > 0; {
 			count := min(len(merged), partEntries)
 			p, err := s.WritePart(ctx, *run, merged[:count])
 			if err != nil {
 				return err
 			}
-			run.Parts, merged = append(run.Parts, p), merged[count:]
+			run.Parts, merged = append(run.Parts, p), merged[:copy(merged, merged[count:])]
 		}
 	}
 	return nil
