@@ -28,7 +28,7 @@ func (r *route) whenLate(ctx context.Context, at *stop, t *ticket, sentAt time.T
 		}
 		return c.askStatus(ctx, gateway, q)
 	}
-	p.IsHeldBack = func(late time.Duration) bool { return !r.claimHedge(ctx, at, t, p.SentAt, late) }
+	p.IsHeldBack = func(late time.Duration) bool { return !r.claimHedge(ctx, at, t, p, late) }
 	p.OnStall = func(height uint64) { r.noteStall(at, choice.StallAt(height)) }
 	second := make(chan int, 1)
 	timer := time.AfterFunc(c.choice.FirstLook(p), func() {
@@ -42,13 +42,13 @@ func (r *route) whenLate(ctx context.Context, at *stop, t *ticket, sentAt time.T
 
 // claimHedge lets one of a sender's postings at a time be hedged, until its ctx ends: a hedge that wins moves the sender whole.
 // None is while the sender is being served.
-func (r *route) claimHedge(ctx context.Context, at *stop, t *ticket, sentAt time.Time, late time.Duration) bool {
+func (r *route) claimHedge(ctx context.Context, at *stop, t *ticket, p choice.Posting, late time.Duration) bool {
 	if !t.queue.isSent(t) || t.queue.isCongested() {
 		return false
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.servedAt.After(sentAt) && time.Since(r.servedAt) < late || r.misses > 0 || at.hedging != nil && at.hedging != ctx && at.hedging.Err() == nil {
+	if p.IsServedMeanwhile(r.transfers, r.orderedAt, r.servedAt, late) || r.misses > 0 || at.hedging != nil && at.hedging != ctx && at.hedging.Err() == nil {
 		return false
 	}
 	at.hedging = ctx

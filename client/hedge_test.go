@@ -150,3 +150,31 @@ func TestPausesFollowTheInterval(t *testing.T) {
 		require.Less(r, len(posts(only)), 64, "in a long outage they grow as they do with slow blocks")
 	})
 }
+
+// The gateway confirms a sender's first transfer after the second has been sent, and sits on all others.
+func TestOnlyABusySenderWaitsForAGatewayThatHasJustServedIt(t *testing.T) {
+	for _, isBusy := range []bool{false, true} {
+		withQuickBlocks(t, func(r *rig, _ *client.Wallet, gateways []*clienttest.Gateway) {
+			c := r.connect(gateways...)
+			require.NoError(r, c.NewWallet(ledger.DevKey(0), nil).Prepare(r.minute()))
+			var transfers []ledger.Transfer
+			for nonce := range uint64(30) {
+				transfers = append(transfers, r.sign(1, ledger.Payment{To: dev(60), Amount: 1, Nonce: nonce}))
+			}
+			var calls sync.WaitGroup
+			defer calls.Wait()
+			gateways[2].Play(delayed(600 * time.Millisecond))
+			calls.Go(func() { r.submit(c, transfers[0]) })
+			time.Sleep(300 * time.Millisecond)
+			gateways[2].Play(onPosts(hanging))
+			if isBusy {
+				calls.Go(func() {
+					time.Sleep(600 * time.Millisecond) // so that the second is the first to be late
+					must(c.Submit(r.minute(), transfers[2:], client.Options{}))
+				})
+			}
+			took := timed(func() { r.submit(c, transfers[1]) })
+			require.Equal(r, isBusy, took > 1500*time.Millisecond, took)
+		})
+	}
+}

@@ -29,6 +29,7 @@ type route struct {
 	mu        sync.Mutex
 	stop      *stop
 	servedAt  time.Time // when a transfer was last proven confirmed at this stop
+	orderedAt time.Time // when that transfer's call began
 	misses    int       // stops in a row that were left because nothing was confirmed there, up to maxMisses
 	transfers int       // of the calls that use the route
 	lap       []int     // the gateways that the sender has lately left
@@ -93,10 +94,10 @@ func (r *route) now() (_ *stop, misses int) {
 	return r.stop, r.misses
 }
 
-func (r *route) noteServed() {
+func (r *route) noteServed(orderedAt time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.servedAt, r.misses = time.Now(), 0
+	r.servedAt, r.orderedAt, r.misses = time.Now(), orderedAt, 0
 }
 
 // lately is how long a proven confirmation speaks for a gateway: one whole wait, and the next.

@@ -235,7 +235,7 @@ func (c *Client) makePass(ctx context.Context, route *route, p posting, all, pen
 			return nil
 		}
 		if slices.ContainsFunc(b.outcomes, (*Outcome).Paid) {
-			route.noteServed()
+			route.noteServed(p.since)
 		}
 		if progress != nil {
 			progress(len(all)-len(pendingOf(pending)), len(all))

@@ -112,6 +112,12 @@ type Posting struct {
 // IsLarge reports whether the posting is dear to send twice.
 func (p Posting) IsLarge() bool { return p.Transfers > maxHedged }
 
+// IsServedMeanwhile reports whether a posting is late for its sender's own reasons. The sender has so many transfers open, and one
+// that it ordered at orderedAt was confirmed at servedAt. Only a long backlog explains a wait behind an earlier one.
+func (p Posting) IsServedMeanwhile(open int, orderedAt, servedAt time.Time, late time.Duration) bool {
+	return (open > maxHedged || orderedAt.After(p.SentAt)) && servedAt.After(p.SentAt) && time.Since(servedAt) < late
+}
+
 // MayHedge reports whether a posting can get a further gateway at all.
 func (c *Choice) MayHedge(p Posting) bool {
 	return 1+len(p.Refused) < c.longestLap(1) && (!p.IsLarge() || p.Interval < quickInterval)

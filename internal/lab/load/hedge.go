@@ -35,7 +35,12 @@ func (r *run) tryHedged(ctx context.Context, e errand, way route, hear func(erra
 		p := choice.Posting{Gateway: h.first.index, Transfers: len(e.open), Interval: time.Duration(r.interval.Load()) * time.Microsecond, SentAt: time.Now()}
 		if known := way.wallet.known(); known.MayHedge(p) {
 			records := slices.Clone(e.open)
-			timer = time.AfterFunc(known.FirstLook(p), func() { h.postAgain(ctx, h.searching(ctx), p, records) })
+			timer = time.AfterFunc(known.FirstLook(p), func() {
+				search, m := h.searching(ctx), way.wallet.remember()
+				m.late.Add(int64(len(records)))
+				context.AfterFunc(search, func() { m.late.Add(-int64(len(records))) })
+				h.postAgain(ctx, search, p, records)
+			})
 		}
 	case *reading:
 		timer = time.AfterFunc(choice.LateRead, func() {
@@ -67,8 +72,8 @@ func (h *hedge) searching(ctx context.Context) context.Context {
 func (h *hedge) postAgain(ctx, search context.Context, p choice.Posting, records []*history.Record) {
 	m := h.way.wallet.remember()
 	p.Ask, p.IsHeldBack = h.way.wallet.askStatus, func(late time.Duration) bool {
-		servedUs := m.servedUs.Load()
-		return m.preferred.Load() == int64(h.first.index) && servedUs > h.sentUs && h.nowUs()-servedUs < late.Microseconds()
+		at := func(us int64) time.Time { return p.SentAt.Add(time.Duration(us-h.sentUs) * time.Microsecond) }
+		return m.preferred.Load() == int64(h.first.index) && p.IsServedMeanwhile(int(m.late.Load()), at(m.orderedUs.Load()), at(m.servedUs.Load()), late)
 	}
 	p.OnStall = func(height uint64) { h.way.wallet.stall.Store(new(choice.StallAt(height))) }
 	second, ok := m.Second(search, p)

@@ -40,6 +40,8 @@ type memory struct {
 	sinceUs   int64
 	preferred atomic.Int64
 	servedUs  atomic.Int64 // when its gateway last answered a payment
+	orderedUs atomic.Int64 // when that payment was sent
+	late      atomic.Int64 // its transfers that are in a first wait and late, which stand for all that it has open
 }
 
 // memories has those of the wallets, and what any wallet of a region begins with.
@@ -126,6 +128,7 @@ func (w *wallet) noteFirstTry(e errand, try *history.Try) {
 		m.NoteOnTime()
 		if _, isPayment := e.(*submission); isPayment {
 			m.servedUs.Store(try.AtUs)
+			m.orderedUs.Store(try.SentUs)
 		}
 	}
 }

@@ -19,6 +19,8 @@ export interface Stop {
   began: number;
   /** When a transfer was last proven confirmed here. */
   servedAt: number;
+  /** When that transfer's call began. */
+  orderedAt: number;
   /** Of the oldest posting that was lately seen in an open request here: when its call began, and when it was seen. */
   oldest: number;
   seenAt: number;
@@ -34,6 +36,7 @@ const stopAt = (gateway: number): Stop => ({
   gateway,
   began: performance.now(),
   servedAt: -Infinity,
+  orderedAt: -Infinity,
   oldest: Infinity,
   seenAt: -Infinity,
   stall: { asked: 0, askedAt: -Infinity, confirmedAt: -Infinity },
@@ -141,8 +144,8 @@ export class Route {
   }
 
   /** Takes note that a transfer was proven confirmed at a stop. */
-  noteServed(at: Stop): void {
-    [at.servedAt, this.#misses] = [performance.now(), 0];
+  noteServed(at: Stop, orderedAt: number): void {
+    [at.servedAt, at.orderedAt, this.#misses] = [performance.now(), orderedAt, 0];
   }
 
   /**
@@ -303,10 +306,11 @@ export class Route {
 
   /**
    * Lets one of a sender's postings at a time be hedged, until its signal aborts: a hedge that wins moves the sender whole. None is
-   * while the sender is being served.
+   * while the sender is being served. Only a long backlog explains a wait behind an earlier transfer.
    */
   #claimHedge(at: Stop, ticket: Ticket, sentAt: number, lateMs: number, signal: AbortSignal): boolean {
-    const isServed = at.servedAt > sentAt && performance.now() - at.servedAt < lateMs;
+    const hasOwnReason = this.transfers > MAX_HEDGED || at.orderedAt > sentAt;
+    const isServed = hasOwnReason && at.servedAt > sentAt && performance.now() - at.servedAt < lateMs;
     if (!ticket.batch || this.#queueOf(at.gateway).isCongested || isServed || this.#misses > 0) return false;
     if (!at.hedging || at.hedging.aborted) at.hedging = signal;
     return at.hedging === signal;

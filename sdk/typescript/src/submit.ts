@@ -125,7 +125,7 @@ export async function decideAll(
         );
         joinLegs(batch);
         [left, at] = [pendingOf(pending).length, answer.at];
-        if (batch.some((o) => reached(o.status))) route.noteServed(at);
+        if (batch.some((o) => reached(o.status))) route.noteServed(at, since);
         [unvouched, inLine] = [answer.unvouched === true, answer.results.every((r) => r.waiting_for === "block")];
         // In a task of its own, so that a callback that throws cannot hide what has been sent.
         const decided = outcomes.length - left;

@@ -94,7 +94,7 @@ test("a gateway that confirms one transfer at a time keeps a sender for a minute
   for (let waits = 0; waits < 18; waits++) {
     const { at } = await route.post(posting, signal());
     assert.equal(at.gateway, waits < 15 ? 0 : 1);
-    route.noteServed(at);
+    route.noteServed(at, posting.since);
     await pass(4000);
   }
 });
@@ -259,6 +259,37 @@ for (const isSilent of [false, true]) {
     await pass(800);
     const posts = heard.filter(({ transfers }) => transfers.length > 0).map(({ host }) => host);
     assert.deepEqual(posts, isSilent ? ["first", "second"] : ["first"]);
+  });
+}
+
+for (const [open, orderedAt, waits] of [
+  [2, 0, false],
+  [2, 200, true],
+  [30, 0, true],
+] as const) {
+  test(`a sender of ${open} whose transfer from ${orderedAt} ms is confirmed waits at that gateway: ${waits}`, async (t) => {
+    const { pass, signal } = simulate(t, { a: holds });
+    t.mock.getter(Gateways.prototype, "intervalMs", () => 50);
+    const posts: number[] = [];
+    const queues = [0, 1].map((gateway) => ({
+      join(ticket: Ticket) {
+        Object.assign(ticket, { batch: {} });
+        if (posts.push(gateway) === 1) ticket.resolve({ results: [{ status: "confirmed" }], receipts: new Map() });
+      },
+      leave() {},
+      portion: new Portion(),
+    }));
+    const gateways = new Gateways({ gateways: ["http://a", "http://b"], fetch: async () => Response.json({}) });
+    const route = new Route({ gateways } as Prover, queues as unknown as Queue[]);
+    route.transfers = open;
+    const post = (nonce: number) =>
+      route.post({ transfers: [signed(0, nonce)], since: performance.now(), wait: true, misses: 0 }, signal());
+    const { at } = await post(0);
+    post(1).catch(() => {});
+    await pass(300);
+    route.noteServed(at, orderedAt);
+    await pass(700);
+    assert.deepEqual(posts, waits ? [0, 0] : [0, 0, 1]);
   });
 }
 
