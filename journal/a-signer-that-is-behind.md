@@ -12,6 +12,8 @@
 4. **Signers and producers skip the transfers' signatures.** See below.
 5. **Up to eight blocks share two syncs,** and are executed from memory. Before, each was written, read back, hashed again and committed alone.
 6. **The charge ends with the last block's execution,** before its sync. The rules then get what was kept for them, and three blocks' time before another replay may begin. Without that a slow disk would never leave the replay.
+7. **A signer that keeps falling behind stays with the replay,** if it had to fetch nothing, for 1 s and then up to 8, and follows each certificate as it comes. It leaves once none has come for two intervals, since its vote may then be needed. That costs a needed signer up to 200 ms, once.
+8. **Up to seven certificates share one Miller loop.** Among 200 signers each then takes 0.64 ms, where one alone took 1.66 on the same busy machine.
 
 ## Why no promise is weaker
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -238,11 +239,12 @@ func TestAStreamThatResumesIsUsedThoughNoPeerHasItsBlock(t *testing.T) {
 func TestAStreamThatIsAbandonedHalfCheckedCountsForNothing(t *testing.T) {
 	story := storyOf(t, 3)
 	block := story.Blocks[1]
+	var begun atomic.Bool
 	s := &assembly{
 		chain: story.Open(vfs.NewMem()), id: relay.Stream{Turn: block.Turn, Height: 1},
 		body:     new(body),
 		proposal: &tenure.Proposal{Head: block.Head, Chunks: 1},
-		yield:    func(context.Context, uint64) bool { return true },
+		yield:    func(context.Context, uint64) bool { return !begun.Swap(true) },
 	}
 	s.add(Payload(false, withForgery(block.Transfers, 1)))
 	s.ctx, s.abandon = context.WithCancel(t.Context())

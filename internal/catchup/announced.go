@@ -22,7 +22,8 @@ const (
 type announcements struct {
 	mu       sync.Mutex
 	byHeight map[uint64]announcement
-	top      uint64 // the last to be certified
+	top      uint64    // the last to be certified
+	topAt    time.Time // when that was heard
 	// leftUpTo is the top when the last replay ended. Those came while the rules had to wait, and they get their chance.
 	leftUpTo uint64
 }
@@ -54,11 +55,15 @@ func (s *Syncer) Certified(from ledger.Key, block ledger.Anchor) {
 	defer a.mu.Unlock()
 	if known, ok := a.byHeight[block.Height]; ok && known.hash == block.Hash && !s.peers.hasLied(from) {
 		known.Certificate, known.from = block.Certificate, from
-		a.byHeight[block.Height], a.top, a.leftUpTo = known, block.Height, min(a.leftUpTo, block.Height)
-		if block.Height >= s.chain.Tip().Height+fewestLacked {
-			s.wake()
-		}
+		a.byHeight[block.Height], a.top, a.topAt, a.leftUpTo = known, block.Height, time.Now(), min(a.leftUpTo, block.Height)
+		s.wake()
 	}
+}
+
+func (a *announcements) lastAt() time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.topAt
 }
 
 // leaveToRules follows a replay that has caught up.
@@ -68,16 +73,16 @@ func (a *announcements) leaveToRules() {
 	a.leftUpTo = a.top
 }
 
-// behind returns the unchecked heads that follow a tip, and who vouches for the last. It returns none unless the node is
-// behind by them.
-func (a *announcements) behind(after *ledger.Tip) (heads []ledger.Signed, from ledger.Key) {
+// behind returns the unchecked heads that follow a tip, and who vouches for the last. It returns none unless so many
+// of them are new since the last replay.
+func (a *announcements) behind(after *ledger.Tip, fewest uint64) (heads []ledger.Signed, from ledger.Key) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	last, parent := after.Height, after.Hash
 	for next := a.byHeight[last+1]; next.from != (ledger.Key{}) && next.Parent == parent; next = a.byHeight[last+1] {
 		heads, from, last, parent = append(heads, next.Signed), next.from, next.Height, next.hash
 	}
-	if last < max(after.Height, a.leftUpTo)+fewestLacked {
+	if last < max(after.Height, a.leftUpTo)+fewest {
 		return nil, from
 	}
 	return heads, from
@@ -85,8 +90,8 @@ func (a *announcements) behind(after *ledger.Tip) (heads []ledger.Signed, from l
 
 // announcedAfter returns the announced heads by which the node is behind, checked. A producer whose heads
 // fail is not heard again for long.
-func (s *Syncer) announcedAfter(after *ledger.Tip) []*ledger.Tip {
-	heads, from := s.announced.behind(after)
+func (s *Syncer) announcedAfter(after *ledger.Tip, fewest uint64) []*ledger.Tip {
+	heads, from := s.announced.behind(after, fewest)
 	if heads == nil {
 		return nil
 	}

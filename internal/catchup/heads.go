@@ -35,7 +35,7 @@ func (s *Syncer) nextHeads(ctx context.Context) ([]*ledger.Tip, ledger.Key, erro
 			}
 		}
 	}
-	if tips := s.announcedAfter(tip); tips != nil {
+	if tips := s.announcedAfter(tip, fewestLacked); tips != nil {
 		return tips, ledger.Key{}, nil
 	}
 	tips, giver, err := s.fetchHeads(ctx, tip, s.checkHeads)

@@ -48,6 +48,9 @@ type replayer struct {
 	bodies         chan *body
 	fetchers       sync.WaitGroup
 	executed       atomic.Uint64 // the height
+	staysFor       time.Duration // see attempts
+	hasFetched     atomic.Bool   // so the node has lacked blocks, and perhaps not time
+	caughtUpAt     time.Time     // for the first time
 }
 
 func (s *Syncer) newReplayer() *replayer {
@@ -67,6 +70,10 @@ func (s *Syncer) replay(ctx context.Context, tips []*ledger.Tip, giver ledger.Ke
 		if last.Window() > 1 { // or the chain moves on by a window while one peer is waited for
 			r.how.pace.wait = min(patient.wait, last.Slack()/2)
 		}
+	}
+	// A node that checks every signature anyway would save little by staying. One that holds these blocks is in time to vote.
+	if _, holds := s.chain.InFlight(last.Hash); r.inCharge && s.trusts && !holds {
+		r.staysFor = s.attempts.failed()
 	}
 	s.lag.beginReplay(tips[0].Height, last.Height)
 	defer s.lag.replaying.Store(false)
@@ -105,6 +112,9 @@ func (s *Syncer) replay(ctx context.Context, tips []*ledger.Tip, giver ledger.Ke
 	}
 	if r.inCharge && ctx.Err() == nil {
 		s.announced.leaveToRules()
+		if s.attempts.beganAt = time.Now(); r.hasFetched.Load() {
+			s.attempts = attempts{}
+		}
 	}
 	return ctx.Err()
 }
@@ -138,24 +148,6 @@ func (r *replayer) sendForAll(ctx context.Context, tips []*ledger.Tip) {
 	}
 }
 
-// awaitAnnounced returns the checked heads by which the node falls behind while it executes the blocks up to one. If there are
-// none it has caught up, and the rules can work on the next blocks while those are being saved.
-func (r *replayer) awaitAnnounced(ctx context.Context, last *ledger.Tip) []*ledger.Tip {
-	for ctx.Err() == nil {
-		if tips := r.announcedAfter(last); tips != nil {
-			return tips
-		} else if r.executed.Load() >= last.Height {
-			break
-		}
-		select {
-		case <-r.heard:
-		case <-ctx.Done():
-		}
-	}
-	r.charge.set(Charge{UpTo: last.Height})
-	return nil
-}
-
 // roomFor is a block's share of the window. It is at most half, so that however large blocks are, one is
 // fetched while another is checked.
 func roomFor(tip *ledger.Tip) int64 {
@@ -174,6 +166,9 @@ func (r *replayer) checkedBody(ctx context.Context, tip *ledger.Tip) (*ledger.Bl
 		return nil, chain.ErrStale
 	} else if branch := r.chain.Branch(tip.Hash); branch != nil {
 		return branch[len(branch)-1], nil // its signatures were checked before it was held
+	}
+	if r.streamed == nil || len(r.streamed(&tip.Header)) < int(tip.Count) {
+		r.hasFetched.Store(true)
 	}
 	block, err := r.fetchBody(ctx, &tip.Head, r.how)
 	if errors.Is(err, errLacking) {

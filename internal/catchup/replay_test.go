@@ -56,11 +56,11 @@ func TestAReplayGoesOnWithWhatIsAnnouncedMeanwhileAndThenLeavesTheRulesTheirChan
 		n.link(after(100*time.Millisecond, w.holder(w.honest, 30).respond))
 		n.isAnnounced(w.honest, 1, fewestLacked-1)
 		require.Zero(t, n.target(n.tracker.View()), "so few may only be late")
-		n.isAnnounced(w.honest, fewestLacked, 10)
+		n.isAnnounced(w.honest, fewestLacked, 17)
 		go func() { _ = n.advance(t.Context(), new(retryState)) }()
 		synctest.Wait()
-		require.Equal(t, Charge{UpTo: 10, GoesOn: true}, n.Charge())
-		n.isAnnounced(w.honest, 11, 20)
+		require.Equal(t, Charge{UpTo: 17, GoesOn: true}, n.Charge())
+		n.isAnnounced(w.honest, 18, 20) // no more than it takes, or it might go on before the last has come
 		synctest.Wait()
 		require.Equal(t, Charge{UpTo: 20, GoesOn: true}, n.Charge())
 		n.isAnnounced(w.honest, 21, 22)
@@ -87,8 +87,14 @@ func TestAReplayThatGetsNowhereGivesItsHeightsBack(t *testing.T) {
 		go func() { failed <- n.advance(t.Context(), new(retryState)) }()
 		synctest.Wait()
 		require.True(t, n.Charge().Covers(1))
-		n.Yield(t.Context(), 1)
+		var freed atomic.Bool
+		go func() {
+			n.Yield(t.Context(), 1)
+			freed.Store(true)
+		}()
 		require.ErrorIs(t, <-failed, errUnanswered)
+		synctest.Wait()
+		require.True(t, freed.Load())
 	})
 }
 
