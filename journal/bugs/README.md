@@ -1008,6 +1008,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Some connections took minutes to notice that the other end was gone](dead-connections.md)
 - [A dead keeper was not named](dead-keeper-not-named.md)
 - [Interfaces dropped fields that could change what was meant](dropped-fields.md)
+- [A wallet with a few payments open waited twice as long at a slow gateway](few-payments-waited-at-a-slow-gateway.md)
 - [A forged `NewRef` text could have its ref paid twice](forged-new-ref.md)
 - [Where the HTTP/2 server and the Bitcoin wallet departed from their standards](http2-and-bitcoin.md)
 - [What we sent did not get through a proxy's limit on size](limits-on-size.md)
