@@ -27,7 +27,11 @@ func TestAQuickBlockWakesOnlyThoseWhoseTransfersItHas(t *testing.T) {
 	s.wakeups.sweepsDue = 1 // as if one were timed, so none comes
 	paid, passedOver := s.pay(0, 1, 0), s.pay(2, 1, 0)
 	eventOf := func(t ledger.Transfer) interface{ HasFired() bool } {
-		return s.eventAfter(s.now(), []*lookup{{id: t.ID(s.chainID)}})
+		for { // as a waiter does, if a new view of the base chain has just replaced the state
+			if event := s.eventAfter(s.now(), []*lookup{{id: t.ID(s.chainID)}}); event != nil {
+				return event
+			}
+		}
 	}
 	due, early, stale := eventOf(paid), eventOf(passedOver), s.now()
 	s.seal(paid)
