@@ -1,6 +1,6 @@
 # What a wallet cannot prevent
 
-These losses and refusals were looked at once more, for a cure within rule version 4 and the promises as they stand. Each section names two cases that the program cannot tell apart, or two promises that it cannot both keep. They are arguments, and no fix was built for them.
+These losses and refusals were looked at once more, for a cure within rule version 4 and the promises as they stand. Each section names two cases that the program cannot tell apart, or two promises that it cannot both keep. They are arguments, and no fix was built for them. The deadline, the fee and the old refs stay listed as losses, since a new rule or a price could end them.
 
 ## A cursor that was moved by hand
 
