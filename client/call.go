@@ -55,7 +55,7 @@ func callChecking[T any](ctx context.Context, c *Client, r request, check func(*
 			k.sounding, k.mayLeave = lost.of(order), r.mayLeaveLost(round)
 		}
 		var isHedge bool
-		if mayHedge && laps == 0 && k.sounding == nil {
+		if mayHedge && laps == 0 && k.sounding == nil && !k.outage.HasRested() { // when an outage ends, all that have sat it out are late
 			attempts[place], isHedge = k.tryHedged(ctx, order, func() {
 				if mayHedge = false; slices.ContainsFunc(round.Replies, isAbsent) {
 					lost.sound(order[:place], true)

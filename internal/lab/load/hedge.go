@@ -35,7 +35,11 @@ func (r *run) tryHedged(ctx context.Context, e errand, way route, hear func(erra
 		p := choice.Posting{Gateway: h.first.index, Transfers: len(e.open), Interval: time.Duration(r.interval.Load()) * time.Microsecond, SentAt: time.Now()}
 		if known := way.wallet.known(); known.MayHedge(p) {
 			records := slices.Clone(e.open)
-			timer = time.AfterFunc(known.FirstLook(p), func() {
+			look := known.FirstLook(p)
+			timer = time.AfterFunc(look, func() {
+				if !h.awaitCore(ctx, look) {
+					return
+				}
 				search, m := h.searching(ctx), way.wallet.remember()
 				m.late.Add(int64(len(records)))
 				context.AfterFunc(search, func() { m.late.Add(-int64(len(records))) })
@@ -45,7 +49,9 @@ func (r *run) tryHedged(ctx context.Context, e errand, way route, hear func(erra
 	case *reading:
 		timer = time.AfterFunc(choice.LateRead, func() {
 			way.wallet.wasLate.Store(true)
-			h.readAgain(ctx, e.read, e.account)
+			if h.awaitCore(ctx, choice.LateRead) {
+				h.readAgain(ctx, e.read, e.account)
+			}
 		})
 	}
 	r.attempt(ctx, e, way.home(), h.first, func(e errand, try *history.Try) {
@@ -57,6 +63,14 @@ func (r *run) tryHedged(ctx context.Context, e errand, way route, hear func(erra
 			hear(e, try)
 		}
 	})
+}
+
+// awaitCore is giveWay for a hedge that was due so long after the first try. It reports whether one is still wanted.
+func (h *hedge) awaitCore(ctx context.Context, after time.Duration) bool {
+	h.giveWay(ctx, h.sentUs+after.Microseconds())
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return !h.heard
 }
 
 // searching returns a context that ends once an answer has been heard.
@@ -96,8 +110,8 @@ func (h *hedge) readAgain(ctx context.Context, record *history.Record, account u
 	}
 	read := choice.Read[answer]{Tried: append(slices.Clone(h.way.lap), h.first.index), Late: choice.LateRead, IsBalance: true, Ask: h.way.wallet.askStatus}
 	read.IsPutOff = func(a answer) bool { return a.try.Retry }
-	read.Try = func(_ context.Context, gateway int) (answer, bool) {
-		if !h.openReads.take(1) { // it may outlast its read, and in an outage such tries would crowd the transfers out
+	read.Try = func(search context.Context, gateway int) (answer, bool) {
+		if h.giveWay(search, h.nowUs()); search.Err() != nil || !h.openReads.take(1) { // it may outlast its read, and in an outage such tries would crowd the transfers out
 			return answer{}, false
 		}
 		defer h.openReads.give(1)

@@ -58,6 +58,8 @@ type Result struct {
 	TransfersRefused int64 `json:"transfers_refused"`
 	// HeldUp counts the times that the load waited for room, warm-up included. If it did, it did not offer the rate that was asked for.
 	HeldUp int64 `json:"held_up,omitempty"`
+	// PutOff counts the times that a hedge or a read's further try waited for the load's own cores. Real wallets would have asked sooner.
+	PutOff int64 `json:"put_off,omitempty"`
 	// LateP99Ms is how late the load itself began to send. It is part of the waits.
 	LateP99Ms float64 `json:"late_p99_ms"`
 	// Void says that LateP99Ms is over MaxOwnLateness.

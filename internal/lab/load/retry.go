@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
@@ -45,7 +46,11 @@ func (r *run) pursue(ctx context.Context, e errand, way route, ended func()) {
 			return
 		}
 		r.planNext(ctx, e, way, *try, func(way route, atUs int64) {
+			atUs = max(atUs, r.nowUs())
 			time.AfterFunc(time.Until(r.timeOf(atUs)), func() {
+				if _, isRead := e.(*reading); isRead && r.ShippedRetries {
+					r.giveWay(ctx, atUs)
+				}
 				if ctx.Err() == nil {
 					r.pursue(ctx, e, way, ended)
 				} else {
@@ -60,6 +65,17 @@ func (r *run) pursue(ctx context.Context, e errand, way route, ended func()) {
 		return
 	}
 	r.attempt(ctx, e, way.home(), way.pick(), goOn)
+}
+
+// giveWay comes before a hedge, or a read's further try. While that or the plan has to wait for a core, it is put off. Go has no
+// priorities, so the plan and the payments would otherwise queue behind all such tries.
+func (r *run) giveWay(ctx context.Context, dueUs int64) {
+	const crowdedUs = 20_000
+	for r.nowUs()-min(dueUs, r.planDueUs.Load()) > crowdedUs && ctx.Err() == nil {
+		r.putOff.Add(1)
+		dueUs = r.nowUs() + secondUs/2 + rand.Int64N(2*secondUs)
+		time.Sleep(time.Until(r.timeOf(dueUs)))
+	}
 }
 
 // planNext tells then where and when an errand goes on, after a try that has left it open. It never blocks.

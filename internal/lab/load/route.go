@@ -79,7 +79,7 @@ func (r route) mayHedge(e errand) bool {
 	} else if s, isPayment := e.(*submission); isPayment {
 		return s.misses == 0
 	}
-	return r.tries < len(r.order) && !r.wallet.wasLate.Load()
+	return r.tries < len(r.order) && !r.wallet.wasLate.Load() && !r.outage.HasRested()
 }
 
 // withWallet has the wallet prefer the route's gateway. A payment takes it along so, and a read only by noteEnd.

@@ -50,7 +50,7 @@ func newSigner(chainID ledger.Hash) *signer {
 // deriveKeys derives a range of keys on every core. It must come before any other use of the signer.
 func (s *signer) deriveKeys(ctx context.Context, first, count uint64) {
 	keys := make([]expandedKey, min(count, maxDerivedKeys))
-	inShares(len(keys), runtime.GOMAXPROCS(0), func(i int) {
+	inShares(len(keys), runtime.GOMAXPROCS(0), func() bool { return true }, func(i int) {
 		if ctx.Err() == nil {
 			key := ledger.DevKey(first + uint64(i))
 			keys[i] = expand([ed25519.SeedSize]byte(key), ledger.KeyOf(key))
