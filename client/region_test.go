@@ -328,3 +328,15 @@ func TestAPaymentAsksSeldomAfterALongStall(t *testing.T) {
 		require.LessOrEqual(r, heardBy(gateways[1:])-before, 2)
 	})
 }
+
+func TestAReadThatHasSatOutAStallIsNotSentTwice(t *testing.T) {
+	inRegions(t, fiveRegions, func(r *rig, c *client.Client, _ *client.Wallet, gateways []*clienttest.Gateway) {
+		for _, g := range gateways {
+			g.Play(inAStall(atOne))
+			time.AfterFunc(500*time.Millisecond, func() { g.Play(delayed(3 * time.Second)) })
+		}
+		before := heardBy(gateways)
+		must(c.Account(r.minute(), shop))
+		require.Equal(r, 3, heardBy(gateways)-before)
+	})
+}
