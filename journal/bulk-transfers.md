@@ -20,7 +20,7 @@
 | A skipped row is absent, and free | One fee would buy 1,024 look-ups and 120 kB of every block. Nor would anything bound the bytes of a page of history, which is now at most one long transfer more than its count of short ones. |
 | The producer picks the rows | It could censor one payee unseen, and complaints would have to count rows. |
 
-Eight machines with one file, each in an order of its own, would each have paid every fee. So a wallet sorts rows by their refs, and names a bulk transfer by its rows: equal sets of rows then give one bulk transfer, which the ledger takes once. What is left is [a known issue](../docs/known-issues/cannot-prevent/skipped-rows-cost-fees.md): machines that race with partly equal files pay some fees twice. Replicas on PostgreSQL race by design, so they still sign each payment.
+Eight machines with one file, each in an order of its own, would each have paid every fee. So a wallet sorts rows by their refs, and names a bulk transfer by its rows: equal sets of rows then give one bulk transfer, which the ledger takes once. What is left is [a known issue](../docs/known-issues/lost-data/skipped-rows-cost-fees.md): machines that race with partly equal files pay some fees twice. Replicas on PostgreSQL race by design, so they still sign each payment.
 
 **Each row raises the nonce,** skipped or not, so a wallet's count of receipts still proves its book whole. The claim is judged once, at the bulk transfer. The refs' model was extended first, with four more rules, and fails without any one.
 
