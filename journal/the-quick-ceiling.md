@@ -49,3 +49,8 @@ The first two rows' ranges overlap, and so did those of the pool's `BenchmarkSta
 
 **Signatures, where there is no IFMA.** They are 40% of a signer in calm, and 54% at the ceiling; there they are 42% of a producer and 26% of a gateway.
 The field's arithmetic is over two thirds of that, and a square root for each signature cannot be shared. Larger batches would spare under a tenth, by count. So we left that code alone.
+
+**Probably the pool's one lock.** In the overload a quarter of the machine was idle, signers checked a block in 40 ms, and the backlog lay between the outboxes and the builder.
+On four cores, 28% of a producer's time was under that lock: adding 11%, taking 7%, sifting 6% and settling 4%. At the quiet machine's three cores for the acting producer, that is over four fifths of one. We did not measure waits for the lock there.
+
+**Calm on one machine** was not run again with 100 ms blocks and these changes. A processor without IFMA gains little from them.
