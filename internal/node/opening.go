@@ -39,7 +39,7 @@ func (n *Node) answerWhileOpening(ctx context.Context, preview func() *chain.Cha
 	}
 	config := tenure.Config{
 		Self: n.self, Role: Signer, Timing: tenure.DefaultTiming, Tip: heads.Tip(), Record: n.votes.record, Crypto: c.crypto(),
-		SwitchBlock: testimony.Open(c.FS, c.testimonyPath(), heads).SwitchBlock,
+		SwitchBlock: testimony.Read(c.FS, c.testimonyPath(), heads).SwitchBlock,
 	}
 	var recalled []tenure.Recalled
 	if e, found := recallIn(heads, n.self, 0, config.Tip.Height); found {

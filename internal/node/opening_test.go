@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -75,6 +76,29 @@ func TestAColdStartGoesOnWhileASignerLoadsItsAccounts(t *testing.T) {
 		finish()
 		c.signers[1].stop()
 		c.confirm(2)
+	})
+}
+
+func TestASignerWritesNothingOfItsSwitchesUntilItHasOpened(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1, 1, 1)
+		c.start()
+		c.confirm(0)
+		reversed := &ledger.SignerSet{Generation: 1, Signers: slices.Clone(c.keys.Set.Signers)}
+		slices.Reverse(reversed.Signers)
+		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, reversed, &c.genesis.Settings)))
+		slow := c.signers[0]
+		c.until("the signers have changed", func() bool { return len(slow.Chain().Switches()) > 0 })
+		c.awaitBlocks(2)
+		stopAll(c.hosts()...)
+		disk, path := slow.config.FS, slow.config.testimonyPath()
+		require.NoError(t, disk.Remove(path))
+
+		slow.startSlowly()
+		startAll(c.allBut(slow)...)
+		c.confirm(1)
+		_, err := disk.Stat(path)
+		require.ErrorIs(t, err, fs.ErrNotExist)
 	})
 }
 

@@ -48,12 +48,18 @@ func (e *epochEnds) Code(c *codec.Codec) { codec.List(c, (*[]epochEnd)(e), math.
 
 // Open reads the file at path, and adds the switches that the chain has.
 func Open(disk vfs.FS, path string, blocks *chain.Chain) *Testimony {
+	t := Read(disk, path, blocks)
+	t.Keep()
+	return t
+}
+
+// Read is Open for a caller that must write nothing.
+func Read(disk vfs.FS, path string, blocks *chain.Chain) *Testimony {
 	t := &Testimony{disk: disk, path: path, chain: blocks, switches: map[uint64]*ledger.Anchor{}}
 	for _, end := range t.read() {
 		t.switches[end.epoch] = &end.block
 	}
 	t.lookAboveTip()
-	t.Keep()
 	return t
 }
 
