@@ -149,6 +149,8 @@ func TestAGatewayFullOfWaitersStillTakesTransfersAndTellsOfConfirmedOnes(t *test
 	s.eventually(func() bool { return s.outbox.Len() == 2 }) // the waiter did not keep out the very nonce that it waited for
 	s.seal(missing)
 	require.Equal(t, api.Confirmed, as[api.Result](second()).Status)
+	s.awaitNothingHeld() // a reply is charged until just after it has been written
 	require.Equal(t, api.Confirmed, as[api.Result](s.send(missing, "?wait=confirmed")).Status)
+	s.awaitNothingHeld()
 	require.Equal(t, api.Confirmed, as[api.Transfer](s.about(missing, "?wait=confirmed")).Status)
 }
