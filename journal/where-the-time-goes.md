@@ -312,3 +312,7 @@ This was 5b1a5100, with 100 ms blocks, a million accounts, and the lab around ev
 
 **Nothing stalled, crashed or answered wrongly.** All 4 million payments were confirmed, no read failed, and the five audits were clean. The forgers and the producer of two blocks were convicted.
 Small packets cost the votes nothing that shows: a gateway had committed 364 ms after the seal, against a limit of 330.
+
+## The seventh run: after the work on speed
+
+**The questions, written before the run.** On the fifth run's machines, what have the changes since gained in each scene, with 100 ms blocks? What do 30% of forgers cost at this size? And does the brief's own job meet its targets: 200 signers, 5,000 payments a second, 40 million accounts and the default 2 s blocks, which have not run at this size for two releases?
