@@ -55,6 +55,7 @@ Earlier prototypes of single steps, at 20,000 a second, had a worst p99 of 2.8 t
 - **That the loop would see the certificates pile up.** A starved loop reads the producer's messages late and in order, and in that delayed world every block is held well before its certificate comes. So it voted on the past until it was 100 blocks behind. The link's reader now notes heads, and may run a window ahead of the loop.
 - **That only blocks which are not held should count as lacking.** It hid the same case.
 - **That any second failure should make a signer stay.** After a thaw the rules fail for want of chunks, and staying made one simulated thaw take 4.6 s. A replay that has fetched anything never stays.
+- **That hearing a certificate shows that blocks flow.** A reader of the code saw that a producer could repeat one, and so keep a needed signer from voting for 8 s. Only a checked certificate of a new block now prolongs a stay.
 
 ## What is in the way
 

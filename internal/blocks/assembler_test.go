@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -239,12 +238,11 @@ func TestAStreamThatResumesIsUsedThoughNoPeerHasItsBlock(t *testing.T) {
 func TestAStreamThatIsAbandonedHalfCheckedCountsForNothing(t *testing.T) {
 	story := storyOf(t, 3)
 	block := story.Blocks[1]
-	var begun atomic.Bool
 	s := &assembly{
 		chain: story.Open(vfs.NewMem()), id: relay.Stream{Turn: block.Turn, Height: 1},
 		body:     new(body),
 		proposal: &tenure.Proposal{Head: block.Head, Chunks: 1},
-		yield:    func(context.Context, uint64) bool { return !begun.Swap(true) },
+		yield:    func(context.Context, uint64) bool { return true },
 	}
 	s.add(Payload(false, withForgery(block.Transfers, 1)))
 	s.ctx, s.abandon = context.WithCancel(t.Context())

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/blocks/relay"
@@ -81,4 +82,25 @@ func TestAReplayWaitsForAStreamOnlyWhileItsChunksAreOnTheirWay(t *testing.T) {
 			require.Equal(t, c.waits, time.Since(began), name)
 		})
 	}
+}
+
+func TestChecksThatWaitForAReplayTakeNoSlot(t *testing.T) {
+	story := storyOf(t, 3)
+	synctest.Test(t, func(t *testing.T) {
+		free := make(chan struct{})
+		s := &assembly{chain: story.Open(vfs.NewMem()), id: relay.Stream{Height: 1}}
+		s.ctx, s.abandon = context.WithCancel(t.Context())
+		s.yield = func(context.Context, uint64) bool {
+			<-free
+			return true
+		}
+		b := &body{worked: story.Blocks[1].Transfers}
+		s.checkUpTo(b, 3, 1, false)
+		synctest.Wait()
+		taken := len(checkers)
+		s.abandon()
+		close(free)
+		b.checks.Wait()
+		require.Zero(t, taken)
+	})
 }

@@ -22,8 +22,7 @@ const (
 type announcements struct {
 	mu       sync.Mutex
 	byHeight map[uint64]announcement
-	top      uint64    // the last to be certified
-	topAt    time.Time // when that was heard
+	top      uint64 // the last to be certified
 	// leftUpTo is the top when the last replay ended. Those came while the rules had to wait, and they get their chance.
 	leftUpTo uint64
 }
@@ -55,15 +54,9 @@ func (s *Syncer) Certified(from ledger.Key, block ledger.Anchor) {
 	defer a.mu.Unlock()
 	if known, ok := a.byHeight[block.Height]; ok && known.hash == block.Hash && !s.peers.hasLied(from) {
 		known.Certificate, known.from = block.Certificate, from
-		a.byHeight[block.Height], a.top, a.topAt, a.leftUpTo = known, block.Height, time.Now(), min(a.leftUpTo, block.Height)
+		a.byHeight[block.Height], a.top, a.leftUpTo = known, block.Height, min(a.leftUpTo, block.Height)
 		s.wake()
 	}
-}
-
-func (a *announcements) lastAt() time.Time {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.topAt
 }
 
 // leaveToRules follows a replay that has caught up.

@@ -40,11 +40,15 @@ func (a *attempts) failed() time.Duration {
 
 // awaitAnnounced returns the checked heads that the replay goes on with, after the last that it has. If there are none it has
 // caught up, and the rules can work on the next blocks while its own are being saved.
+//
+// Invariant: only a new block's certificate, once it is checked, prolongs a stay. So no producer's word keeps a signer from voting.
 func (r *replayer) awaitAnnounced(ctx context.Context, last *ledger.Tip) []*ledger.Tip {
+	overdueAt := time.Now().Add(min(2*last.BlockInterval(), last.Slack()/4))
 	for ctx.Err() == nil {
 		fewest, patience := uint64(fewestLacked), firstTurn
 		if r.executed.Load() >= last.Height {
-			if patience = r.patience(last); patience > 0 {
+			left := r.stayLeft()
+			if patience = min(left, time.Until(overdueAt)); left > 0 {
 				fewest = 1
 			}
 		}
@@ -59,13 +63,12 @@ func (r *replayer) awaitAnnounced(ctx context.Context, last *ledger.Tip) []*ledg
 	return nil
 }
 
-// patience is how much longer a replay that has caught up waits for the next certificate.
-func (r *replayer) patience(last *ledger.Tip) time.Duration {
+// stayLeft is how much longer a replay that has caught up may follow certificates.
+func (r *replayer) stayLeft() time.Duration {
 	if r.hasFetched.Load() {
 		return 0
 	} else if r.caughtUpAt.IsZero() {
 		r.caughtUpAt = time.Now()
 	}
-	overdue := min(2*last.BlockInterval(), last.Slack()/4)
-	return min(r.staysFor-time.Since(r.caughtUpAt), overdue-time.Since(r.announced.lastAt()))
+	return r.staysFor - time.Since(r.caughtUpAt)
 }

@@ -51,7 +51,11 @@ func TestASignerThatKeepsFallingBehindStaysWithTheReplayUntilItMayBeNeeded(t *te
 				require.Zero(t, n.Charge(), "it may have time again")
 				require.True(t, announce(fewestLacked))
 			}
-			time.Sleep(2 * interval)
+			for range 2 { // a hostile producer sends a certificate that cannot be checked yet, and repeats the last
+				n.isAnnounced(w.honest, 100, 100)
+				n.isAnnounced(w.honest, top, top)
+				time.Sleep(interval)
+			}
 			synctest.Wait()
 			require.Zero(t, n.Charge(), "certificates have stopped")
 
