@@ -12,7 +12,7 @@
 
 The least is one request for each read and one for each wait of a payment, if gateways held every read until the quorum returned. That was not built: 100,000 held reads take 160 MB of the 256 MiB that payments' waits need, and would all be answered in the second in which those are.
 
-- **A read rests once two gateways have found the chain at a halt,** for 1 to 2 s and then 2 to 4 s. It asks at most 8 times in that stall. One that a payment waits for rests for 0.25 to 2 s. A gateway that is cut off, or that held the read for a second, does not count. **The cost:** a balance may come 4 s after the outage has ended, and not 2 s.
+- **A read rests once two gateways have found the chain at a halt,** for 1 to 2 s and then 2 to 3 s. It asks at most 8 times in that stall. One that a payment waits for rests for 0.25 to 2 s. A gateway that is cut off, or that held the read for a second, does not count. **The cost:** a balance may come 3 s after the outage has ended, and not 2 s. With rests of up to 4 s, an older test of that failed by chance.
 - **A read that has rested is not hedged,** and leaves its wallet where it was.
 - **A late payment asks after a stall again when it has lasted as long again,** so twice in its first wait. The cost: if its own gateway is frozen too, it may leave up to 4 s after the stall has ended.
 - **The question whether a gateway is lost carries the least token.** The question to the second gateway still has none. With one it would be 200 ms quicker, but could not show a stall in its first 2.5 s, and no payment may be hedged in a stall.

@@ -56,7 +56,7 @@ func (o *Outage) Rest(r Refusal, isForPayment bool, patience time.Duration) time
 	if o.rests++; isForPayment {
 		return jitter(patience / 8 << min(o.rests-1, 2))
 	}
-	return jitter(patience / 2 << min(o.rests-1, 1))
+	return jitter(patience/2) + patience/4*time.Duration(min(o.rests-1, 1))
 }
 
 // HasRested reports whether the read has sat out an outage. The gateway that then answers is no better than the wallet's own.

@@ -22,8 +22,9 @@ export class Outage {
     if (refusal.tookMs >= HELD_REFUSAL_MS) return 0;
     if (!refusal.isCutOff) this.#stalled++;
     if (this.#stalled < 2 && !this.isEverywhere) return 0;
-    const [firstMs, doublings] = isForPayment ? [patienceMs / 8, 2] : [patienceMs / 2, 1];
-    return jitter(firstMs * 2 ** Math.min(this.#rests++, doublings));
+    const rests = this.#rests++;
+    if (isForPayment) return jitter((patienceMs / 8) * 2 ** Math.min(rests, 2));
+    return jitter(patienceMs / 2) + (patienceMs / 4) * Math.min(rests, 1);
   }
 
   /** Whether the read has sat out an outage. The gateway that then answers is no better than the wallet's own. */
