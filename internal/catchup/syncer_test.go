@@ -188,6 +188,7 @@ func TestHeadsNeedTheirCertificatesAndTheTrackersConsent(t *testing.T) {
 	forged, n := w.honest.Branch(1).Grow(3), w.holder(w.honest, 0)
 	run(t, n.follower.Run)
 	eventually(t, func() bool { return n.tracker.Show(w.honest.Heads()) == nil && n.tracker.View().Goal == 4 })
+	eventually(t, func() bool { return n.tracker.View().Settled })
 
 	tips, err := n.checkHeads(ledger.Key{}, n.chain.Tip(), signedList{*forged.Signed[1], *forged.Signed[2], *forged.Signed[3]})
 	require.NoError(t, err)
