@@ -42,6 +42,17 @@ A third of that load on two cores, through 14 s with no quorum, is harder, since
 | **It is put off while the plan is 20 ms late; and a read that has rested is not hedged** | **0.5** |
 | The collector is started early, with a far goal ([the patch](sparing-retries.patch)) | 2.3, in a run that fell behind before its fault |
 
+The two changes that were kept were then timed together at the whole load, on six cores of the quiet machine, in audited runs in turn.
+
+| Before; after | The load's lateness, p99, s | Longest wait, s | Tries put off |
+|---|---|---|---|
+| No quorum for 10 s | 5.9, 1.4, 1.6 | 17.0, 13.8, 13.1 | |
+| | **0.18, 0.06, 0.18** | 12.1, 11.2, 11.7 | 24,000 to 38,000 |
+| For 40 s | 6.3, 2.2, 1.7 | 46.1, 41.4, 45.4 | |
+| | **0.34, 0.44, 0.30** | 46.3, 44.8, 46.1 | 82,000 to 125,000 |
+
+So five of those six are still void. At its bound of 100,000 open reads, the load shed 22,000 reads in the short outage, and 500,000 in the long one.
+
 A goroutine that a timer starts goes to the front of Go's queues, so its own lateness showed nothing. `put_off` counts what the load puts off. Real wallets would have asked, so a run with many has spared its gateways some work.
 
 **What is left is the collector.** Each new goroutine must help it with 64 KB of marking, however far off its goal is, so the patch cut no help. With tens of thousands of timers, a collection stops the plan for 0.3 to 0.5 s. The cure would be a wheel of timers and a few workers, in place of a goroutine for each try.
