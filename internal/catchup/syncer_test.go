@@ -188,7 +188,7 @@ func TestHeadsNeedTheirCertificatesAndTheTrackersConsent(t *testing.T) {
 	forged, n := w.honest.Branch(1).Grow(3), w.holder(w.honest, 0)
 	run(t, n.follower.Run)
 	eventually(t, func() bool { return n.tracker.Show(w.honest.Heads()) == nil && n.tracker.View().Goal == 4 })
-	eventually(t, func() bool { return n.tracker.View().Settled })
+	eventually(t, func() bool { return n.tracker.View().Settled }) // it admits nothing until its base source has answered
 
 	tips, err := n.checkHeads(ledger.Key{}, n.chain.Tip(), signedList{*forged.Signed[1], *forged.Signed[2], *forged.Signed[3]})
 	require.NoError(t, err)
@@ -397,7 +397,7 @@ func TestWithheldBlocksAreWaitedForAndNamed(t *testing.T) {
 	n := w.holder(w.honest, 0)
 	n.link(lacks(w.holder(w.honest, 5).respond, kindRun, 5))
 	run(t, n.follower.Run, n.traceWanted)
-	eventually(t, func() bool { return n.tracker.View().Goal == 5 })
+	eventually(t, func() bool { return n.tracker.View().Settled && n.tracker.View().Goal == 5 })
 	var wait retryState
 	n.noteFailure(&wait, n.advance(t.Context(), &wait))
 	require.NoError(t, n.Stalled())
