@@ -31,9 +31,10 @@ That made over 587,000 runs of Go tests. Not looped: the drills on real processe
 | `TestAQuickBlockWakesOnly…` | 1 of 59 | The gateway's state was replaced between the test's two reads of it. | It asks again, as a waiter does. |
 | `TestAGatewayFullOfWaitersStill…` | 1 of 80 | From reading: the last reply was still charged, and there is room for one. | It waits until nothing is held. |
 | `TestHeadsNeedTheirCertificates…` | 1 of about 200 | From reading: the tracker had its goal, but admits nothing until its base source has answered. | It waits for a settled tracker, as do two tests like it. |
+| `TestTheBookTakesAndGivesAnyNumber…`, under the race detector | Once, in a run of the checks at a load of 250. Not repeated. | From timing: one statement wrote 20,000 entries, which takes 0.5 s of its 15 s on a quiet server. That server was starved. | Both clients write 2,000 at a time. The test is unchanged, and passed 10 times. |
 | The guides' examples | Once, in run 21 | They printed a status, which is `anchored` if a base block comes before the answer. | They ask whether the payment is paid. Where a command or one of three tests shows a status, any paid one will do. |
 
-After its change each Go test passed at least 300 times, but for the drill: 18 times with the first form of its fix, and 12 with the last.
+After its change each other Go test passed at least 300 times, but for the drill: 18 times with the first form of its fix, and 12 with the last.
 
 ## What it taught
 

@@ -12,8 +12,10 @@ import (
 const (
 	// bookBehind is the code of queue.sql for a checkpoint that would leave a gap.
 	bookBehind = "QW003"
-	// bookPage is how many entries one statement brings, and quillway_book_page gives unless they are the last.
+	// bookPage is how many entries quillway_book_page gives unless they are the last.
 	bookPage = 20_000
+	// bookBatch is how many one statement writes. That takes about 50 ms, so a very busy server still ends it within callTimeout.
+	bookBatch = 2000
 )
 
 // A book is an account's part of quillway_book. Its statements last as long as the term and not the wallet's call, since to
@@ -67,7 +69,7 @@ func (b book) read(from string, arg any) (newest *client.Checkpoint, entries []c
 }
 
 func (b book) Add(_ context.Context, entries []client.Entry) error {
-	for page := range slices.Chunk(entries, bookPage) {
+	for page := range slices.Chunk(entries, bookBatch) {
 		if err := b.add(0, nil, page); err != nil {
 			return err
 		}
@@ -76,7 +78,7 @@ func (b book) Add(_ context.Context, entries []client.Entry) error {
 }
 
 func (b book) Advance(ctx context.Context, from uint64, to client.Checkpoint, entries []client.Entry) error {
-	if len(entries) <= bookPage {
+	if len(entries) <= bookBatch {
 		return b.add(from, pointOf(to), entries)
 	}
 	if err := b.Add(ctx, entries); err != nil {

@@ -7,8 +7,10 @@ import type { Database } from "./database.js";
 /** The code of queue.sql for a checkpoint that would leave a gap. */
 const BOOK_BEHIND = "QW003";
 const CHAIN_ID_BYTES = 32;
-/** How many entries one statement brings, and quillway_book_page gives unless they are the last. */
+/** How many entries quillway_book_page gives unless they are the last. */
 const PAGE = 20_000;
+/** How many one statement writes. That takes about 50 ms, so a very busy server still ends it within a call's time limit. */
+const BATCH = 2000;
 
 type Row = Record<"owner" | "ref" | "id" | "transfer" | "block_hash", Buffer> &
   Record<"height" | "time_ms" | "nonce" | "fenced" | "unread" | "settled", string>;
@@ -74,11 +76,11 @@ export class TableBook implements Book {
   }
 
   async add(entries: BookEntry[]): Promise<void> {
-    for (let i = 0; i < entries.length; i += PAGE) await this.#add(0, null, entries.slice(i, i + PAGE));
+    for (let i = 0; i < entries.length; i += BATCH) await this.#add(0, null, entries.slice(i, i + BATCH));
   }
 
   async advance(from: number, to: Checkpoint, entries: BookEntry[]): Promise<void> {
-    if (entries.length <= PAGE) return this.#add(from, pointOf(to), entries);
+    if (entries.length <= BATCH) return this.#add(from, pointOf(to), entries);
     await this.add(entries);
     const passed = entries.filter(({ height }) => from < height && height <= to.height).length;
     await this.#query("CALL quillway_advance_book($1, $2, $3, $4)", [from, pointOf(to), passed]);
