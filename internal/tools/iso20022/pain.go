@@ -29,7 +29,10 @@ var (
 	endToEndID = regexp.MustCompile(`^[\w/?:().,'+-]([\w/?:().,'+ -]{0,33}[\w/?:().,'+-])?$`)
 )
 
-const notProvided = "NOTPROVIDED"
+const (
+	notProvided = "NOTPROVIDED"
+	localTime   = "2006-01-02T15:04:05"
+)
 
 // Elements that must come once are lists, since the decoder would take the last of two without a word.
 type (
@@ -166,12 +169,13 @@ func (b *batch) check(now time.Time, created string) (debtor ledger.Key, _ error
 var UnknownZone = time.FixedZone("unknown", -12*60*60)
 
 // checkDue takes a date with no zone for the payer's. The time of the file's making shows that zone, unless it has none or is in UTC, as
-// programs write it anywhere. With no zone known, the date must have come everywhere, or where the file was made.
+// programs write it anywhere, with Z or +00:00. With no zone known, the date must have come everywhere, or by a local time of making.
 func (b *batch) checkDue(now time.Time, created string) error {
 	zone := now.Location()
-	if made, err := time.Parse(time.RFC3339, created); err == nil && !strings.HasSuffix(created, "Z") {
-		_, offset := made.Zone()
-		zone = time.FixedZone("", offset)
+	if made, err := time.Parse(time.RFC3339, created); err == nil {
+		if _, offset := made.Zone(); offset != 0 {
+			zone = time.FixedZone("", offset)
+		}
 	}
 	due, isTime := parseTime(b.date(), zone)
 	if !isTime {
@@ -182,7 +186,7 @@ func (b *batch) checkDue(now time.Time, created string) error {
 	dueInUTC, _ := parseTime(b.date(), time.UTC)
 	if zone != UnknownZone || dueInUTC.Equal(due) || dueInUTC.Sub(now) > 14*time.Hour {
 		return fmt.Errorf("it is to be paid on %s, so send it then", b.date())
-	} else if made, isTime := parseTime(created, time.UTC); isTime && !made.Before(dueInUTC) {
+	} else if made, err := time.Parse(localTime, created); err == nil && !made.Before(dueInUTC) {
 		return nil
 	}
 	return fmt.Errorf("it is to be paid on %s, which has not come everywhere, and neither the file nor this machine has the payer's time zone. "+
@@ -202,7 +206,7 @@ func checkBearer(codes []string) error {
 func (b *batch) date() string { return strings.TrimSpace(cmp.Or(b.Time, b.Date)) }
 
 func parseTime(text string, local *time.Location) (_ time.Time, isTime bool) {
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", time.DateOnly + "Z07:00", time.DateOnly} {
+	for _, layout := range []string{time.RFC3339, localTime, time.DateOnly + "Z07:00", time.DateOnly} {
 		if t, err := time.ParseInLocation(layout, strings.TrimSpace(text), local); err == nil {
 			return t, true
 		}
