@@ -203,3 +203,21 @@ func TestACheckShowsWhatTheFounderHasChangedAndStopsAPrivateNetworkFromOpening(t
 	_, err = check("--private=false", "--now-open")
 	require.NoError(t, err)
 }
+
+func TestACheckRefusesLastBalancesFromAPipe(t *testing.T) {
+	f, dir := newFounder(t), t.TempDir()
+	last := f.lastBalances(7)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "last.csv"), []byte(last), 0o600))
+	_, err := runLine(t, newGenesisCommand(), fmt.Sprintf("--name n --any-simulator --balances %s/last.csv --out %[1]s --private=false%s", dir, f.descriptors))
+	require.NoError(t, err)
+
+	piped, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer piped.Close()
+	go func() {
+		_, _ = writer.WriteString(last)
+		_ = writer.Close()
+	}()
+	_, err = runLine(t, newGenesisCommand(), fmt.Sprintf("check %s/genesis.json --balances /dev/fd/%d", dir, piped.Fd()))
+	require.ErrorContains(t, err, "give a file, and not a pipe")
+}

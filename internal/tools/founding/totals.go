@@ -62,12 +62,21 @@ func (b Balances) LastSettings() (settings *ledger.Settings, isLast bool, _ erro
 	return settings, closing.IsLastBalances(head) || closing.EarlierOf(head) != closing.Earlier{}, nil
 }
 
+// refusePipe fails if the rows are last balances whose settings LastSettings could not read, so that nobody has kept or compared them.
+func (b Balances) refusePipe(read *table) error {
+	if read.isPipe && (read.isLast || read.earlier != closing.Earlier{}) {
+		return fmt.Errorf("%s has a chain's last balances, whose settings are read first; give a file, and not a pipe", b.CSV)
+	}
+	return nil
+}
+
 // carryOver names the earlier chain in the settings, if the rows are its last balances, with every nonce and fence. An account
 // that lost its nonce would look as if it had paid nothing, and its wallets would pay their refs again.
 func (b Balances) carryOver(read *table, settings *ledger.Settings) error {
+	if err := b.refusePipe(read); err != nil {
+		return err
+	}
 	switch noted := read.earlier; {
-	case read.isLast && read.isPipe:
-		return fmt.Errorf("%s has a chain's last balances, whose settings are read first; give a file, and not a pipe", b.CSV)
 	case noted.ChainID == ledger.Hash{} && read.past == closing.Past{} && read.isLast:
 		return fmt.Errorf("%s has a chain's last balances without its accounts' nonces, so wallets could pay its refs again; write the file again with this release", b.CSV)
 	case noted.ChainID == ledger.Hash{} && read.past == closing.Past{} && read.hasFees && !b.IsPrivacyChosen:
