@@ -133,8 +133,9 @@ func (w *Wallet) refundOnEarlierNetwork(ctx context.Context, id ledger.Hash, amo
 		if err != nil {
 			return Payment{}, err
 		} else if earlier == nil {
-			return Payment{}, fmt.Errorf("%w. A payment from before the refounding cannot be proven here, so no refund of it is paid, even one that was pending. "+
-				"Look for it and its refunds in the earlier network's statement, and send what you owe as a payment with a ref of your own", notFound)
+			return Payment{}, fmt.Errorf("%w. A payment from before the refounding cannot be proven here, so no refund of it is sent now, even one that was pending. "+
+				"The earlier network may have paid this one. "+
+				"Look for the payment and its refunds in the earlier network's statement, and send what you owe as a payment with a ref of your own", notFound)
 		} else if t := earlier.Transfer; bytes.Equal(t.Memo(), memo) {
 			return Payment{Ref: refundRef(id, number), To: t.To(), Amount: cmp.Or(amount, t.Amount()), Memo: memo}, nil
 		}

@@ -485,6 +485,7 @@ func TestARefundOfAPaymentFromBeforeARefoundingIsReportedOrSaysWhatToDo(t *testi
 	require.NoError(t, o.run(refund+"cup"), "it was paid")
 	require.ErrorIs(t, o.run(strings.Replace(refund, " 10 ", " 11 ", 1)+"cup"), client.ErrRefReused)
 	require.ErrorContains(t, o.run(refund+"plate"), "from before the refounding")
+	require.ErrorContains(t, o.run(refund+"plate"), "may have paid this one", "the book may lack a refund that was paid")
 	require.Empty(t, o.Sent(ledger.KeyOf(ledger.DevKey(0))))
 }
 

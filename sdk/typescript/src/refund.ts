@@ -68,8 +68,9 @@ async function refundOnEarlierNetwork(
     if (earlier && equal(earlier.memo, memo)) return { ref, to: earlier.to, amount: amount ?? earlier.amount, memo };
     if (earlier) continue;
     notFound.message +=
-      ". A payment from before the refounding cannot be proven here, so no refund of it is paid, even one that was pending. " +
-      "Look for it and its refunds in the earlier network's statement, and send what you owe as a payment with a ref of your own";
+      ". A payment from before the refounding cannot be proven here, so no refund of it is sent now, even one that was pending. " +
+      "The earlier network may have paid this one. " +
+      "Look for the payment and its refunds in the earlier network's statement, and send what you owe as a payment with a ref of your own";
     throw notFound;
   }
 }
