@@ -22,13 +22,20 @@ var ErrAllPaid = errors.New("every row has been paid already")
 // Co-signers sign it as they do an order, and then SubmitPayout sends it. If another transfer of the account's comes before its
 // first part, draft it again.
 func (w *Wallet) DraftPayout(ctx context.Context, payments []Payment) (*ledger.Payout, error) {
-	return w.DraftPayoutInTurn(ctx, payments, 0)
+	return w.DraftPayoutInTurn(ctx, payments, nil)
 }
 
-// DraftPayoutInTurn is DraftPayout for payments of which the first so many have refs that another machine could give to other terms, as
-// a file's numbered rows have. SubmitPayout sends none of those until this payout has paid the ones before it that have the same receiver.
-// So beyond the first part, a receiver's rows take a block each.
-func (w *Wallet) DraftPayoutInTurn(ctx context.Context, payments []Payment, inTurn int) (*ledger.Payout, error) {
+// DraftPayoutInTurn is DraftPayout for payments of which some have refs that another machine could give to other terms, as a file's
+// numbered rows have. inTurn lists their indexes, in the order in which they must be paid. SubmitPayout sends none of those until this
+// payout has paid the ones before it that have the same receiver. So beyond the first part, a receiver's rows take a block each.
+func (w *Wallet) DraftPayoutInTurn(ctx context.Context, payments []Payment, inTurn []int) (*ledger.Payout, error) {
+	isInTurn := make([]bool, len(payments))
+	for _, i := range inTurn {
+		if i < 0 || i >= len(payments) || isInTurn[i] {
+			return nil, fmt.Errorf("the index %d in turn is no payment's, or comes twice", i)
+		}
+		isInTurn[i] = true
+	}
 	orders := make([]*order, len(payments))
 	for i, p := range payments {
 		if first := payments[0]; p.Ref == "" || p.kind() != ledger.Pay || p.Fee != first.Fee || p.Expires != first.Expires || !p.EndsAt.Equal(first.EndsAt) || p.ValidUntil != first.ValidUntil || p.ValidFor != first.ValidFor {
@@ -47,6 +54,16 @@ func (w *Wallet) DraftPayoutInTurn(ctx context.Context, payments []Payment, inTu
 	if _, err := w.checkReceivers(ctx, payments, unpaid.signed); err != nil {
 		return nil, err
 	}
+	inTurn = slices.DeleteFunc(slices.Clone(inTurn), func(i int) bool { return unpaid.signed[i] != nil })
+	var others []int
+	for i := range payments {
+		if !isInTurn[i] && unpaid.signed[i] == nil {
+			others = append(others, i)
+		}
+	}
+	if err := w.checkFirstInTurn(ctx, payments, inTurn, others); err != nil {
+		return nil, err
+	}
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -56,18 +73,22 @@ func (w *Wallet) DraftPayoutInTurn(ctx context.Context, payments []Payment, inTu
 	}
 	terms := w.completeOrder(payments[0], account.Nonce)
 	terms.Memo, terms.Since = nil, account.Height
-	for _, paid := range unpaid.signed[:inTurn] {
-		if paid != nil {
-			inTurn--
-		}
-	}
-	steps := w.inSteps(unpaid.rows[:inTurn], unpaid.rows[inTurn:])
+	steps := w.inSteps(unpaid.at(inTurn), unpaid.at(others))
 	return ledger.NewPayout(w.client.Genesis().ChainID(), w.key, w.policyFor(terms.Generation), terms, steps...)
 }
 
+// unpaidRows lists both by the payment's place.
 type unpaidRows struct {
 	rows   []ledger.Row
-	signed []ledger.Transfer // by the payment's place: nil unless it is paid
+	signed []ledger.Transfer // nil unless it is paid
+}
+
+func (u unpaidRows) at(places []int) []ledger.Row {
+	rows := make([]ledger.Row, len(places))
+	for n, i := range places {
+		rows[n] = u.rows[i]
+	}
+	return rows
 }
 
 // findUnpaid returns a proof of the account, up to which no transfer has the ref of one of the rows.
@@ -84,13 +105,13 @@ func (w *Wallet) findUnpaid(ctx context.Context, orders []*order) (unpaid unpaid
 	if err := w.follow(ctx, orders, account); err != nil {
 		return unpaid, account, err
 	}
-	unpaid.signed = make([]ledger.Transfer, len(orders))
+	unpaid = unpaidRows{make([]ledger.Row, len(orders)), make([]ledger.Transfer, len(orders))}
 	for i, o := range orders {
 		switch p := o.payment; {
 		case !o.isUsed() && (o.old != nil || o.Old != nil || !o.isClear || o.Clear.Nonce < account.Nonce):
 			return unpaid, account, fmt.Errorf("payment %d: an earlier release or network may have paid %q; settle that with the keys at hand", i+1, o.text)
 		case !o.isUsed():
-			unpaid.rows = append(unpaid.rows, ledger.Row{To: p.To, Amount: p.Amount, Memo: p.Memo, Ref: o.ref})
+			unpaid.rows[i] = ledger.Row{To: p.To, Amount: p.Amount, Memo: p.Memo, Ref: o.ref}
 		case o.use.Transfer == nil:
 			return unpaid, account, fmt.Errorf("payment %d: %q was paid by a transfer that cannot be read; leave it out", i+1, o.text)
 		case o.use.judgedBy(p.wasSignedAs).Verdict().Do != once.Paid:
@@ -99,7 +120,7 @@ func (w *Wallet) findUnpaid(ctx context.Context, orders []*order) (unpaid unpaid
 			unpaid.signed[i] = o.use.Transfer
 		}
 	}
-	if unpaid.rows == nil {
+	if !slices.ContainsFunc(unpaid.signed, func(t ledger.Transfer) bool { return t == nil }) {
 		return unpaid, account, ErrAllPaid
 	}
 	return unpaid, account, nil

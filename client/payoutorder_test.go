@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -103,7 +104,11 @@ func TestRowsInTurnAreSentOnlyAfterTheOnesBeforeThemWerePaid(t *testing.T) {
 			for i := range payments {
 				payments[i].To = dev(uint64(1 + i%3))
 			}
-			payout := must(clerk.DraftPayoutInTurn(r.minute(), payments, 1000))
+			inTurn := make([]int, 1000)
+			for i := range inTurn {
+				inTurn[i] = i
+			}
+			payout := must(clerk.DraftPayoutInTurn(r.minute(), payments, inTurn))
 			require.NoError(r, payout.Sign(ledger.DevKey(0)))
 			parts, places := must(payout.Finish()), map[ledger.Ref]int{}
 			for i, p := range payments {
@@ -142,6 +147,61 @@ func TestRowsInTurnAreSentOnlyAfterTheOnesBeforeThemWerePaid(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The reserve is 100. A long line for somebody else fills the first part, so that each of the new receiver's rows is in a later step.
+func TestANewReceiverIsOpenedBeforeItsSmallRowsWhicheverAreInTurn(t *testing.T) {
+	for name, c := range map[string]struct {
+		amounts []uint64
+		inTurn  []int
+		refusal string
+	}{
+		"the opener is not in turn":         {[]uint64{500, 1, 2, 3}, []int{1, 2, 3}, ""},
+		"a later row in turn would open it": {[]uint64{500, 1, 600}, []int{1, 2}, ""},
+		"only the opener is in turn":        {[]uint64{500, 1}, []int{0}, ""},
+		"all are in turn":                   {[]uint64{500, 1}, []int{0, 1}, ""},
+		"the opener's turn is too late":     {[]uint64{500, 1}, []int{1, 0}, "payment 2: " + client.ErrBelowReserve.Error()},
+		"an index comes twice":              {[]uint64{500, 1}, []int{0, 0}, "comes twice"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, more := range []int{0, 1000} {
+				withRefs(t, func(r *rig) {
+					r.SetSettings(func(s *ledger.Settings) { s.SetRefWindow(ledger.RefWindow{}); s.Reserve = 100 })
+					submitter, clerk := r.clerk()
+					payments, inTurn, newcomer := wages(0, len(c.amounts)+more), slices.Clone(c.inTurn), ledger.Key{1}
+					var total uint64
+					for i := range payments {
+						if i < len(c.amounts) {
+							payments[i].To, payments[i].Amount, total = newcomer, c.amounts[i], total+c.amounts[i]
+						} else {
+							payments[i].To, inTurn = dev(1), append(inTurn, i)
+						}
+					}
+					payout, err := clerk.DraftPayoutInTurn(r.minute(), payments, inTurn)
+					if c.refusal != "" {
+						require.ErrorContains(r, err, c.refusal)
+						return
+					}
+					require.NoError(r, err)
+					require.NoError(r, payout.Sign(ledger.DevKey(0)))
+					for _, part := range payout.Preview()[1:] {
+						rows := slices.DeleteFunc(rowsOf(part), func(row ledger.Row) bool { return row.To != newcomer })
+						require.False(r, len(rows) > 1 && rows[0].Amount == 500, "the opener shares a step with a small row")
+					}
+					r.submitPayout(submitter, payout)
+					balance, _ := r.Account(newcomer)
+					require.Equal(r, total, balance)
+				})
+			}
+		})
+	}
+}
+
+func rowsOf(part ledger.Transfer) (rows []ledger.Row) {
+	for _, row := range part.Rows() {
+		rows = append(rows, row)
+	}
+	return rows
 }
 
 // denyingIDs plays a gateway that finds a transfer only by its ref.

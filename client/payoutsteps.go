@@ -29,10 +29,14 @@ func (w *Wallet) inSteps(inTurn, others []ledger.Row) (steps [][][]ledger.Row) {
 		ranked[i] = rankedRow{row, behind[row.To]}
 		behind[row.To]++
 	}
-	for i, isOpener := range w.findOpeners(others, len(inTurn)) {
-		if ranked = append(ranked, rankedRow{Row: others[i]}); isOpener {
-			ranked[len(ranked)-1].rank = 1
+	for _, row := range others {
+		ranked = append(ranked, rankedRow{Row: row})
+	}
+	for _, i := range w.findOpeners(inTurn, others) {
+		if i >= len(inTurn) {
+			ranked[i].rank = behind[ranked[i].To]
 		}
+		ranked[i].rank = max(ranked[i].rank, 1)
 	}
 	slices.SortStableFunc(ranked, func(a, b rankedRow) int { return cmp.Compare(b.rank, a.rank) })
 	rows := make([]ledger.Row, len(ranked))
@@ -53,22 +57,54 @@ func (w *Wallet) inSteps(inTurn, others []ledger.Row) (steps [][][]ledger.Row) {
 	return steps
 }
 
-// findOpeners marks each row that may open its receiver for a smaller one, which would be skipped if it came too early. So many more
-// rows share the payout. The caller holds w.mu.
-func (w *Wallet) findOpeners(rows []ledger.Row, more int) (isOpener []bool) {
-	rules, isAwaited, isOpener := w.openingRules(), map[ledger.Key]bool{}, make([]bool, len(rows))
+// findOpeners returns the rows that may open their receivers for smaller ones, which would be skipped if they came too early. Of a
+// receiver's rows in turn only the first can. The places count those rows before the others. The caller holds w.mu.
+func (w *Wallet) findOpeners(inTurn, others []ledger.Row) (places []int) {
+	if len(inTurn) == 0 && len(others) <= SurelyOnePart { // they keep their order
+		return nil
+	}
+	rules, rows := w.openingRules(), slices.Concat(inTurn, others)
 	opens := func(row ledger.Row) bool { return rules.opensAnyone(Payment{To: row.To, Amount: row.Amount}) }
-	for i := 0; len(rows)+more > SurelyOnePart && i < len(rows); i++ {
-		if !opens(rows[i]) {
-			isAwaited[rows[i].To] = true
+	isAwaited, hasTurn := map[ledger.Key]bool{}, map[ledger.Key]bool{}
+	for _, row := range rows {
+		if !opens(row) {
+			isAwaited[row.To] = true
 		}
 	}
 	for i := 0; len(isAwaited) > 0 && i < len(rows); i++ {
-		if isOpener[i] = isAwaited[rows[i].To] && opens(rows[i]); isOpener[i] {
-			delete(isAwaited, rows[i].To)
+		to := rows[i].To
+		if isAwaited[to] && opens(rows[i]) && (i >= len(inTurn) || !hasTurn[to]) {
+			places = append(places, i)
+			delete(isAwaited, to)
+		} else if i < len(inTurn) {
+			hasTurn[to] = true
 		}
 	}
-	return isOpener
+	return places
+}
+
+// checkFirstInTurn refuses a receiver's first row in turn, if that is too small to open it and no other row can go ahead. The turn may
+// differ from the payments' own order, which is the one that checkReceivers judges.
+func (w *Wallet) checkFirstInTurn(ctx context.Context, payments []Payment, inTurn, others []int) error {
+	if len(inTurn) == 0 {
+		return nil
+	}
+	w.mu.Lock()
+	rules := w.openingRules()
+	w.mu.Unlock()
+	hasFirst := map[ledger.Key]bool{}
+	for _, i := range others {
+		hasFirst[payments[i].To] = hasFirst[payments[i].To] || rules.opensAnyone(payments[i])
+	}
+	passed := slices.Repeat([]ledger.Transfer{{}}, len(payments)) // only those that are nil are checked
+	for _, i := range inTurn {
+		if !hasFirst[payments[i].To] && !rules.opensAnyone(payments[i]) {
+			passed[i] = nil
+		}
+		hasFirst[payments[i].To] = true
+	}
+	_, err := w.checkReceivers(ctx, payments, passed)
+	return err
 }
 
 // inParts cuts rows into as few bulk transfers as hold them. The caller holds w.mu.

@@ -68,19 +68,19 @@ func (r *payoutRun) draft(ctx context.Context, cmd *cobra.Command) error {
 		describeSteps(order.Preview())+fmt.Sprintf("\nNothing has been sent. Give %s to the co-signers, for `quillway order sign`.\n", file))
 }
 
-// draftInTurn drafts some rows, of which others must be paid in their order. An order of one part is paid whole, so it keeps the file's.
+// draftInTurn drafts the rows at some sorted places, of which those in turn must be paid in their order. An order of one part is paid
+// whole, so it keeps the file's.
 func (r *payoutRun) draftInTurn(ctx context.Context, all, inTurn []int) (*ledger.Payout, error) {
 	order, err := r.draftRows(ctx, all)
 	if err != nil || len(inTurn) == 0 || len(order.Preview()) == 1 {
 		return order, err
 	}
-	isInTurn := make([]bool, len(r.read.Rows))
-	for _, i := range inTurn {
-		isInTurn[i] = true
+	indexes := make([]int, len(inTurn))
+	for n, place := range inTurn {
+		indexes[n], _ = slices.BinarySearch(all, place)
 	}
-	places := slices.Concat(inTurn, slices.DeleteFunc(all, func(i int) bool { return isInTurn[i] }))
-	order, err = r.DraftPayoutInTurn(ctx, r.payments(places), len(inTurn))
-	return order, withFrozenLines(err, r.read.Rows, places)
+	order, err = r.DraftPayoutInTurn(ctx, r.payments(all), indexes)
+	return order, withFrozenLines(err, r.read.Rows, all)
 }
 
 // describeSteps tells of an order that takes many blocks to send.

@@ -193,6 +193,20 @@ func TestALargeOrderOfUnequalRowsWithNoRefsPaysEachOnce(t *testing.T) {
 	require.EqualValues(t, 8*len(rows)+1, funded.Balance-s.account("dev:22").Balance, "each row was paid once, and one was skipped")
 }
 
+func TestALargeOrderOpensAReceiverByARowWithARefBeforeItsRowsWithNone(t *testing.T) {
+	t.Parallel()
+	s := withMoney(t, func(*devnet.Options) {})
+	newcomer := ledger.KeyOf(ledger.DevKey(1 << 40)).Address()
+	text := fmt.Sprintf("to,amount,ref\n%s,5.00,bonus\n%[1]s,0.01,\n%[1]s,0.02,\n%[1]s,0.03,\n", newcomer)
+	for i := range 1100 {
+		text += fmt.Sprintf("%s,0.07,item-%d\n", ledger.KeyOf(ledger.DevKey(30)).Address(), i)
+	}
+	s.write("may.csv", text)
+	s.quillway(0, "send --csv may.csv --ref may --from dev:22 --order may.order")
+	s.expect(0, s.command(t.Context(), "sh", "-c", "echo yes | quillway order sign may.order --key dev:22 --out signed"))
+	require.Contains(t, s.quillway(0, "order submit signed"), "1104 paid")
+}
+
 func TestAnApprovedPayoutWaitsOutAFreeze(t *testing.T) {
 	t.Parallel()
 	s := withMoney(t, func(*devnet.Options) {})

@@ -299,7 +299,7 @@ func (r *rig) everyQuestion() map[string]question {
 			return "drafted", err
 		},
 		"DraftPayoutInTurn": func(ctx context.Context, c *client.Client) (any, error) {
-			_, err := clerk(c).DraftPayoutInTurn(ctx, wages, len(wages))
+			_, err := clerk(c).DraftPayoutInTurn(ctx, wages, []int{0})
 			if errors.Is(err, client.ErrNoRefs) || errors.Is(err, client.ErrAllPaid) {
 				return err.Error(), nil
 			}
