@@ -12,7 +12,7 @@ Those of 200 signers are of a6a32654. The small ones have 4 signers on four busy
 |---|---|---|
 | Small, with another signer frozen | The starved signer was 45 blocks behind, but answered probes at once and heeded complaints. The mandate was made 120 ms after it had caught up, and ten blocks in flight were lost. | A node leaves out its arrears (`arrears.go`). |
 | The same, by reading the rules | The other signers' causes never ended. So a turn that one signer's patience had saved would end at its next hiccup. | A delay that has ended is forgiven (`forgive.go`). |
-| 200 signers, after every node was killed for 10 s | Gateways came back empty, so their excuse for an outage ended after 0.8 s. Wallets then came back, and nine turns ended in 17 s. | The outage's length sets the ceiling (`aftermath.go`). |
+| 200 signers, after every node was killed for 10 s | Gateways came back empty, so their excuse for an outage ended after 0.8 s. Wallets then came back, and nine turns ended in 17 s. | The outage's length sets the ceiling (`aftermath.go`), [at a gateway that has a backlog](bugs/bug-relays-1.md). |
 | 200 signers, after a partition | The first complaint counted as the 4 s of silence ended, and then one every 2 s, while blocks carried 80,000 a second or more. Some gateways' oldest payments were served far later than new ones. We take those for spare transfers, which go last; the trace does not say. | Their waits count from the outage's end. |
 | The same | An election 1.2 s into the drain left a gap of 557 ms. | Winners decline during a drain. |
 | 200 signers, calm | A winner with 33% of its cores stolen sealed in 22 ms for 5, and lost its turn after 2 s. That was 91% of the slowest 1%. | Under load, a winner declines if its host keeps a quarter of its time. |
@@ -42,7 +42,7 @@ The node naps for 10 to 30 ms at a time, and counts the naps from which it wakes
 
 In the second that signer can hardly carry the load, so waits stay long. The hand-offs that are left there were not traced. A wait that outgrows all that the host has kept in 8 s still ends a turn.
 
-**The aftermath.** `bench/quick power --signers 7 --seconds 26`, on the other 20 cores, with all these changes or none. Hand-offs fell from 8, 4 and 3 to 1 in each run; a restart costs at least one, since a producer resigns a turn that it may have led. The longest waits were 34.4, 32.7 and 26.3 s before, and 26.8, 25.9 and 25.9 s after. **All six runs are void as figures of a wait,** since the load ran 0.2 to 4.2 s late. No small partition showed the complaints, so that part has only its tests.
+**The aftermath.** `bench/quick power --signers 7 --seconds 26`, on the other 20 cores, with all these changes or none. Hand-offs fell from 8, 4 and 3 to 1 in each run; a restart costs at least one, since a producer resigns a turn that it may have led. The longest waits were 34.4, 32.7 and 26.3 s before, and 26.8, 25.9 and 25.9 s after. **All six runs are void as figures of a wait,** since the load ran 0.2 to 4.2 s late. No small partition showed the complaints, so that part has only its tests. These runs came before the ceiling [required a backlog](bugs/bug-relays-1.md).
 
 **Fewer, larger blocks: no change.** A queue already adds a sixth of its time to the interval, and the small network then made 5 to 7 blocks a second for 10. We tried more, at 100 ms and 12,000 a second, not audited. Each figure is one run's p99 in seconds.
 
@@ -71,7 +71,7 @@ The attack that gets 3.57 s gets the same from the old rules. [Earlier searches]
 The simulator's hosts keep no time and its blocks are light, so those searches test forgiving and the elections, and little else. The rest is reasoned:
 
 - With 30% of liars and an honest signer whose host keeps a share of its time, a producer that makes it late gains as much of 8 s. If the share is a third, gateways' probes allow 2.7 s on top. It already gained that much from a host that takes its time in pauses.
-- After an outage, a producer that keeps its blocks busy can leave a new payment out [for as long as before](breaking-the-hand-offs.md#how-long-a-producer-can-censor). It no longer needs an old transfer of its own at that gateway, and a restart of the gateways no longer ends that. An old payment that is not owed can wait as much longer, where the producer had to fill its blocks to all the promises.
+- After an outage, a producer that keeps its blocks busy can leave a new payment out [for as long as before](breaking-the-hand-offs.md#how-long-a-producer-can-censor). It needs an old transfer at that gateway, or more than the promised rate there within 8 s, so a restart of the gateways no longer ends that. At first it needed neither, [which was a bug](bugs/bug-relays-1.md). An old payment that is not owed can wait as much longer, where the producer had to fill its blocks to all the promises.
 
 ## Wrong guesses, and what was not built
 

@@ -58,7 +58,8 @@ func (n *Node) watchBacklog(ctx context.Context) error {
 		n.backlog.own = own
 		n.backlog.mu.Unlock()
 		// The next block may hold the transfer. A producer answers for sending that late, but not for this disk.
-		n.inbox.post(tenure.Waited{Longest: max(overdue-n.chain.WriteTime(height), 0), Spare: overdue - owed, Height: height})
+		longest := max(overdue-n.chain.WriteTime(height), 0)
+		n.inbox.post(tenure.Waited{Longest: longest, Spare: overdue - owed, Height: height, WithinPromise: n.outbox.IsWithinPromise()})
 	}
 	return nil
 }

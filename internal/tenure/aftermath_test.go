@@ -75,3 +75,43 @@ func TestAWinnerDeclinesWhileAnOutagesBacklogMayBeDraining(t *testing.T) {
 		require.True(t, o.takesElections())
 	})
 }
+
+func TestAnOutageExcusesOnlyTheBacklogThatItLeft(t *testing.T) {
+	const s = time.Second
+	drain := tenure.DefaultTiming.Drain
+	for name, c := range map[string]struct {
+		crowdedFrom, crowdedUntil time.Duration // in which more has come than is promised
+		leftOutAt                 time.Duration // when the transfer came that is never served
+		isExcused                 bool
+	}{
+		"nothing waited, and a censor begins at once": {leftOutAt: s},
+		"nothing waited, and a censor begins later":   {leftOutAt: 6 * s},
+		"the backlog has gone":                        {crowdedFrom: s, crowdedUntil: 3 * s, leftOutAt: 4 * s},
+		"a flood comes long after":                    {crowdedFrom: drain + s, crowdedUntil: forGood, leftOutAt: drain + s},
+		"wallets come back late":                      {crowdedFrom: 5 * s, crowdedUntil: forGood, leftOutAt: 5 * s, isExcused: true},
+		"few of those that came back are left":        {crowdedFrom: 2 * s, crowdedUntil: 4 * s, leftOutAt: 2 * s, isExcused: true},
+	} {
+		o := newQuickGateway(t)
+		o.suffersOutage(true, heavyRate)
+		kept := o.complainsAfter(heavyRate, func(since time.Duration) tenure.Waited {
+			return tenure.Waited{Longest: max(since-c.leftOutAt, 0), WithinPromise: since < c.crowdedFrom || since >= c.crowdedUntil}
+		}) - c.leftOutAt
+		if c.isExcused {
+			require.Greater(t, kept, drain, name)
+		} else {
+			require.LessOrEqual(t, kept, loneLimit+quickInterval, name)
+		}
+	}
+}
+
+func TestABacklogWithinThePromiseGetsTheCeilingOfItsOwnAge(t *testing.T) {
+	kept := func(age time.Duration) time.Duration {
+		o := newQuickGateway(t)
+		o.suffersOutage(true, heavyRate)
+		return o.complainsAfter(heavyRate, func(since time.Duration) tenure.Waited {
+			return tenure.Waited{Longest: age + since, Spare: age, WithinPromise: true}
+		})
+	}
+	require.Greater(t, kept(foundWait), tenure.DefaultTiming.Drain)
+	require.Less(t, kept(time.Second), time.Second+loneLimit+quickInterval)
+}
