@@ -86,6 +86,11 @@ func (a *admission) admit(ctx context.Context) error {
 	if len(a.fresh(nil)) == 0 {
 		return a.accept(ctx, a.provenAccount(), nil, false)
 	}
+	if len(a.claims) > 0 { // a balance that is out of date could seem to cover them too
+		if err := a.refresh(ctx, a.began); err != nil {
+			return a.asRefusal(err)
+		}
+	}
 	remembers, err := a.proveOrRemember(ctx)
 	if err != nil {
 		return a.asRefusal(err)

@@ -19,8 +19,8 @@ func (fundsInUseError) Unwrap() error { return ErrFundsInUse }
 func (w *Wallet) checkFreeFunds(cost uint64, claims []uint64, account Account) error {
 	spare, held := account.Balance-min(account.Balance, w.reserve()), w.orders.owed
 	for _, amount := range claims {
-		if fee := w.currency.MinFee; amount <= spare && fee <= spare-amount {
-			held += min(amount+fee, math.MaxUint64-held)
+		if w.coversClaim(spare, amount) {
+			held += min(amount+w.currency.MinFee, math.MaxUint64-held)
 		}
 	}
 	if cost > spare-min(spare, held) {
@@ -36,4 +36,8 @@ func (w *Wallet) checkFreeFunds(cost uint64, claims []uint64, account Account) e
 		return fundsInUseError{err}
 	}
 	return err
+}
+
+func (w *Wallet) coversClaim(spare, amount uint64) bool {
+	return amount <= spare && w.currency.MinFee <= spare-amount
 }

@@ -137,7 +137,7 @@ func nextSize(size, count int, took time.Duration) int {
 	return max(1, min(maxBatch, 4*size, int(time.Duration(count)*signBatchIn/(took+1))))
 }
 
-// start returns once the wallet has signed or refused a batch, so that earlier orders have the first claim on the funds.
+// start returns once the wallet has signed or refused each order of a batch, so that earlier orders have the first claim on the funds.
 func (p *payer) start(orders []Order, decided func()) error {
 	if usesRefs, err := p.wallet.UsesRefs(p.ctx); !usesRefs {
 		return cmp.Or(err, client.ErrNoRefs)
@@ -146,22 +146,33 @@ func (p *payer) start(orders []Order, decided func()) error {
 	if err != nil {
 		return err
 	}
-	judged, tell := context.WithCancel(p.ctx)
-	p.paying.Go(func() {
+	p.untilJudged(&p.paying, func(judged func()) {
 		defer forget()
-		if p.pay(orders, tell) {
+		if p.pay(orders, judged) {
 			decided()
 		}
 	})
-	<-judged.Done()
 	return nil
 }
 
+// untilJudged runs some work in a group, and returns once that has called judged or has ended.
+func (p *payer) untilJudged(group *sync.WaitGroup, work func(judged func())) {
+	judging, judged := context.WithCancel(p.ctx)
+	group.Go(func() {
+		defer judged()
+		work(judged)
+	})
+	<-judging.Done()
+}
+
 // pay sees orders through, and reports whether that took one batch. It halves a batch that the wallet refuses or cannot sign, until
-// it has found the orders that are at fault.
+// it has found the orders that are at fault. It calls judged once each has been signed, or refused by itself.
 func (p *payer) pay(orders []Order, judged func()) (areDecided bool) {
 	for began := time.Now(); p.ctx.Err() == nil; {
 		outcomes, err := p.send(orders, judged)
+		if err == nil || len(orders) == 1 {
+			judged()
+		}
 		if err != nil && len(orders) == 1 {
 			outcomes, err = p.rejectIfLasting(orders[0], err)
 		}
@@ -170,8 +181,8 @@ func (p *payer) pay(orders []Order, judged func()) (areDecided bool) {
 			p.end(err)
 		case err != nil && len(orders) > 1:
 			var halves sync.WaitGroup
-			halves.Go(func() { p.pay(orders[:len(orders)/2], func() {}) })
-			p.pay(orders[len(orders)/2:], func() {})
+			p.untilJudged(&halves, func(judged func()) { p.pay(orders[:len(orders)/2], judged) })
+			p.pay(orders[len(orders)/2:], judged)
 			halves.Wait()
 			return false
 		case err != nil:
@@ -199,10 +210,9 @@ func (p *payer) endIfOverdue(ref string, began time.Time) {
 }
 
 // send gives the wallet some orders, and waits a while for their outcomes.
-func (p *payer) send(orders []Order, judged func()) ([]client.Outcome, error) {
+func (p *payer) send(orders []Order, signed func()) ([]client.Outcome, error) {
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
-	defer judged()
 	for _, o := range orders {
 		if err := o.obstacle(); err != nil {
 			return nil, err
@@ -210,7 +220,7 @@ func (p *payer) send(orders []Order, judged func()) ([]client.Outcome, error) {
 	}
 	return p.wallet.SendAll(ctx, paymentsOf(orders), client.Options{Singly: true, Claims: p.orders.claimsBefore(orders), Signed: func() {
 		p.orders.dropClaims(orders) // the wallet counts them now
-		judged()
+		signed()
 		time.AfterFunc(waitTogether, cancel)
 	}})
 }

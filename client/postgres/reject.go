@@ -26,7 +26,7 @@ func (e stalledError) Unwrap() error { return e.error }
 // rejectIfLasting takes the failure to send an order. Any error that it returns sets the order aside.
 func (p *payer) rejectIfLasting(order Order, failure error) ([]client.Outcome, error) {
 	if isOwnFault(failure) {
-		return p.close(order, failure)
+		return p.closeForOwnFault(order, failure)
 	} else if !isForState(failure) {
 		return nil, failure
 	}
@@ -36,23 +36,41 @@ func (p *payer) rejectIfLasting(order Order, failure error) ([]client.Outcome, e
 		}
 	}
 	if order.hasExpired() {
-		return p.close(order, errExpired)
+		return p.closeForOwnFault(order, errExpired)
 	}
 	// A close that has to wait is paid when the account is topped up or unfrozen, or this replica's keys become right. That is just when
 	// the refusal may have ended. So the order is judged again between two proofs that a close need not wait.
 	count := int(p.closing.Add(1))
 	defer p.closing.Add(-1)
-	if err := p.wallet.CheckCloses(p.ctx, count); err != nil {
-		return nil, stalledError{fmt.Errorf("%w, and %w", failure, err)}
+	if err := p.checkClose(order, count, failure); err != nil {
+		return nil, err
 	}
 	outcomes, failure := p.send([]Order{order}, func() {})
 	if !isForState(failure) {
 		return outcomes, failure
 	}
-	if err := p.wallet.CheckCloses(p.ctx, count); err != nil {
-		return nil, stalledError{fmt.Errorf("%w, and %w", failure, err)}
+	if err := p.checkClose(order, count, failure); err != nil {
+		return nil, err
 	}
 	return p.close(order, failure)
+}
+
+// closeForOwnFault signs even a close that has to wait, unless its fee may be another order's funds.
+func (p *payer) closeForOwnFault(order Order, fault error) ([]client.Outcome, error) {
+	count := int(p.closing.Add(1))
+	defer p.closing.Add(-1)
+	if err := p.checkClose(order, count, fault); errors.Is(err, client.ErrFundsInUse) || err != nil && p.orders.claimsBefore([]Order{order}) != nil {
+		return nil, err
+	}
+	return p.close(order, fault)
+}
+
+// checkClose says why an order that has failed cannot be closed now, as one of so many.
+func (p *payer) checkClose(order Order, count int, failure error) error {
+	if err := p.wallet.CheckCloses(p.ctx, count, p.orders.claimsBefore([]Order{order})...); err != nil {
+		return stalledError{fmt.Errorf("%w, and %w", failure, err)}
+	}
+	return nil
 }
 
 // isOwnFault reports whether nothing that happens later could let the order be paid.

@@ -487,7 +487,8 @@ $$;
 --
 -- The ledger takes transfers with refs in any order. So an order is held back while an earlier freeze, unfreeze, admission or rekey
 -- of its receiver, or of its payee, is pending; but a freeze is urgent, and waits for no rekey. Such an order has the status 'held', and
--- is given only if that is asked for, or if its time has passed. The + 0 keeps the planner from reading all earlier orders.
+-- is given only if that is asked for, or if its time has passed. An order that is barred goes only to a payer that asks for those, since
+-- another would pay it. The + 0 keeps the planner from reading all earlier orders.
 CREATE OR REPLACE FUNCTION quillway_queue(the_key bytea, the_term text, was_saved bigint, was_decided bigint, after bigint, after_ref bytea, most integer,
   with_held boolean)
   RETURNS SETOF quillway_order_row LANGUAGE plpgsql SET enable_seqscan = off AS $$
@@ -507,7 +508,7 @@ BEGIN
         AND (substr(e.receiver, 33, 1), substr(o.receiver, 33, 1)) <> ('\x0a', '\x02')
         AND substr(e.receiver, 1, 32) IN (substr(o.receiver, 1, 32), quillway_payee(o.receiver)) AND e.position + 0 < o.position LIMIT 1) AS earlier ON true
     WHERE account = the_account AND status = 'pending' AND position > after AND NOT quillway_is_in_doubt(o, the_origin)
-      AND (waits IS NULL OR with_held OR substr(receiver, 34, 8) BETWEEN int8send(1) AND now_ms)
+      AND (with_held OR reason = '' AND (waits IS NULL OR substr(receiver, 34, 8) BETWEEN int8send(1) AND now_ms))
     ORDER BY position LIMIT most;
   IF FOUND THEN
     PERFORM quillway_await_standby(the_account);

@@ -51,15 +51,13 @@ func TestAnOrderThatIsHeldBackKeepsItsFundsAndHoldsUpNoOrderThatLeavesThem(t *te
 			{Ref: "second", To: dev(3), Amount: most},
 			{Ref: "small", To: dev(3), Amount: 1},
 		})
-		const statuses = "SELECT array_agg(status ORDER BY position) FROM quillway_orders"
 		p.startTwin(language, "REFUSES=in review")
 		p.await("SELECT status = 'confirmed' FROM quillway_orders WHERE ref = 'small'")
-		require.Equal(p, "{pending,pending,pending,pending,confirmed}", must(p.text(statuses)))
+		require.Equal(p, "{pending,pending,pending,pending,confirmed}", must(p.text("SELECT array_agg(status ORDER BY position) FROM quillway_orders")))
 		require.Len(p, p.Sent(dev(payer)), 1)
 
 		p.startTwin(language)
-		p.await("SELECT bool_and(status <> 'pending') FROM quillway_orders")
-		require.Equal(p, "{confirmed,rejected,confirmed,rejected,confirmed}", must(p.text(statuses)))
+		require.Equal(p, "{confirmed,rejected,confirmed,rejected,confirmed}", p.awaitStatuses())
 	})
 }
 
@@ -78,6 +76,58 @@ func TestAHeldBackOrderThatIsDecidedElsewhereLeavesItsFunds(t *testing.T) {
 		p.exec(durably + "UPDATE quillway_orders SET status = 'rejected' WHERE ref = 'first'")
 		p.await("SELECT status = 'confirmed' FROM quillway_orders WHERE ref = 'second'")
 	})
+}
+
+// A close may spend the reserve, and the order that is held back may not.
+func TestALaterOrdersCloseLeavesTheFundsOfOneThatIsHeldBack(t *testing.T) {
+	for name, later := range map[string]postgres.Order{
+		"uncovered": {Ref: "later", To: dev(3), Amount: 2 * clienttest.Opening},
+		"expired":   {Ref: "later", To: dev(3), Amount: 1, ExpiresAt: time.Now().Add(-time.Second)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			byRefs(t, func(p *paper, language string) {
+				p.SetSettings(func(s *ledger.Settings) { s.SetOpeners(0, []ledger.Key{dev(payer)}) })
+				p.SetPrices(1, 100)
+				p.place([]postgres.Order{{Ref: "admission", Kind: ledger.Admit, To: dev(shop)}, order("all", clienttest.Opening-102), later})
+				p.startTwin(language)
+				require.Equal(p, "{confirmed,confirmed,rejected}", p.awaitStatuses())
+			})
+		})
+	}
+}
+
+func TestABalanceThatIsOutOfDateLetsNoOrderTakeTheFundsOfOneThatIsHeldBack(t *testing.T) {
+	byRefs(t, func(p *paper, language string) {
+		p.SetSettings(func(s *ledger.Settings) { s.SetOpeners(0, []ledger.Key{dev(payer)}) })
+		p.startTwin(language).sends("warm", 1, "confirmed")
+		p.sends(payer, client.Payment{To: dev(7), Amount: 7 * tenth})
+		must(p.open(payer).SendAll(p.ctx, []postgres.Order{
+			{Ref: "admission", Kind: ledger.Admit, To: dev(shop)}, order("first", 2*tenth), {Ref: "second", To: dev(3), Amount: 2 * tenth},
+		}))
+		require.Equal(p, "{confirmed,confirmed,confirmed,rejected}", p.awaitStatuses())
+	})
+}
+
+// The small orders let the batches grow, so that one which is refused has orders on both sides of the limit.
+func TestTheEarliestOrdersOfARefusedBatchGetTheFunds(t *testing.T) {
+	byRefs(t, func(p *paper, language string) {
+		const small, large, covered = 21, 80, 9
+		orders := make([]postgres.Order, small+large)
+		for i := range orders {
+			if orders[i] = order(fmt.Sprint(i), 1); i >= small {
+				orders[i].Amount = tenth
+			}
+		}
+		p.place(orders)
+		p.startTwin(language)
+		require.Equal(p, "{"+strings.Repeat("confirmed,", small+covered)+strings.Repeat("rejected,", large-covered-1)+"rejected}", p.awaitStatuses())
+	})
+}
+
+// awaitStatuses gives those of all orders, in the queue's order, once none is pending.
+func (p *paper) awaitStatuses() string {
+	p.await("SELECT bool_and(status <> 'pending') FROM quillway_orders")
+	return must(p.text("SELECT array_agg(status ORDER BY position) FROM quillway_orders"))
 }
 
 func TestTheQueueGivesOneFreezeOrUnfreezeOfAnAccountAtATime(t *testing.T) {
@@ -138,13 +188,19 @@ func TestARejectedRekeyBarsAnUnfreezeButNoFreezeAndNothingAfterTheNextRekey(t *t
 		{Ref: "a", Kind: ledger.Rekey, Approval: p.approval(9, 41)},
 		{Ref: "b", Kind: ledger.Freeze, To: dev(9)},
 		{Ref: "c", Kind: ledger.Unfreeze, To: dev(9)},
-		{Ref: "d", Kind: ledger.Admit, To: dev(9)},
+		{Ref: "d", Kind: ledger.Admit, To: dev(9), ExpiresAt: time.Now().Add(-time.Second)},
 		{Ref: "e", Kind: ledger.Rekey, Approval: p.approval(9, 42)},
 		{Ref: "f", Kind: ledger.Unfreeze, To: dev(9)},
 	})
 	key, receiver := must(p.text("SELECT chain || address FROM quillway_accounts")), must(p.text("SELECT receiver FROM quillway_orders WHERE ref = 'a'"))
 	p.exec(fmt.Sprintf("CALL quillway_settle('%s', '{a}', '{rejected}', '{refused}', ARRAY[''], '{0}', ARRAY['%s'::bytea], '{0}', ARRAY[''::bytea])", key, receiver))
 	require.Equal(t, "cd", must(p.text("SELECT string_agg(encode(ref, 'escape'), '' ORDER BY ref) FROM quillway_orders WHERE status = 'pending' AND reason <> ''")))
+
+	t.Log("A payer of the earlier release reads no reasons, so it is given no barred order, even one whose time has passed.")
+	const due = "SELECT string_agg(encode(ref, 'escape'), '') FROM quillway_accounts AS a, quillway_pending(chain || address, term, 0, 0, 0, '', 9)"
+	require.Equal(t, "b", must(p.text(due)))
+	p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed' WHERE ref = 'b'")
+	require.Empty(t, must(p.text(due)))
 }
 
 func TestOrdersThatWaitForATopUpAreJudgedInTheirOrder(t *testing.T) {

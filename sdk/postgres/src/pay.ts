@@ -83,18 +83,19 @@ export async function payFromQueue(
   chainId: string,
 ): Promise<never> {
   const { signal } = store;
-  const [open, rejecter] = [new OpenOrders(), new Rejecter(database, wallet, signal)];
+  const open = new OpenOrders();
+  const rejecter = new Rejecter(database, wallet, open, signal);
   /** An order has been decided for which the queue may have held others back. */
   let mustRescan = false;
 
   /** Gives the wallet some orders, and waits a while for their outcomes. */
-  async function sendOnce(orders: Order[], judged?: () => void): Promise<RefOutcome[]> {
+  async function sendOnce(orders: Order[], signed?: () => void): Promise<RefOutcome[]> {
     const call = new AbortController();
     const end = () => call.abort(signal.reason);
     let timer: NodeJS.Timeout | undefined;
     const onSigned = () => {
       open.dropClaims(orders); // the wallet counts them now
-      judged?.();
+      signed?.();
       timer = setTimeout(end, WAIT_TOGETHER_MS);
     };
     signal.throwIfAborted();
@@ -107,13 +108,13 @@ export async function payFromQueue(
     } finally {
       clearTimeout(timer);
       signal.removeEventListener("abort", end);
-      judged?.();
     }
   }
 
-  const send = (orders: Order[], judged?: () => void): Promise<RefOutcome[]> =>
+  const send = (orders: Order[], judged: () => void): Promise<RefOutcome[]> =>
     sendOnce(orders, judged).catch((error) => {
       if (orders.length > 1) throw error;
+      judged();
       return rejecter.rejectIfLasting(orders[0]!, error, () => sendOnce(orders));
     });
 
@@ -138,17 +139,17 @@ export async function payFromQueue(
 
   /**
    * Sees orders through, and says whether that took one batch. It halves a batch that the wallet refuses or cannot sign, until
-   * it has found the orders that are at fault.
+   * it has found the orders that are at fault. It calls `judged` once each has been signed, or refused by itself.
    */
-  async function pay(orders: Order[], judged?: () => void): Promise<boolean> {
+  async function pay(orders: Order[], judged: () => void): Promise<boolean> {
     for (const began = performance.now(); ; await sleep(RETRY_MS, signal)) {
       let outcomes: RefOutcome[];
       try {
         outcomes = await send(orders, judged);
+        judged();
       } catch (cause) {
         if (signal.aborted || stopsEveryOrder(cause)) throw cause;
-        const half = orders.length >> 1;
-        if (half > 0) await Promise.all([pay(orders.slice(0, half)), pay(orders.slice(half))]);
+        if (orders.length > 1) await payHalves(orders, judged);
         else setAside(orders[0]!.ref, cause);
         return false;
       }
@@ -160,7 +161,14 @@ export async function payFromQueue(
     }
   }
 
-  /** Resolves once the wallet has signed or refused a batch, so that earlier orders have the first claim on the funds. */
+  async function payHalves(orders: Order[], judged: () => void): Promise<void> {
+    const half = orders.length >> 1;
+    let first: Promise<boolean> | undefined;
+    await new Promise<void>((firstJudged, fail) => (first = pay(orders.slice(0, half), firstJudged)).catch(fail));
+    await Promise.all([first, pay(orders.slice(half), judged)]);
+  }
+
+  /** Resolves once the wallet has signed or refused each order, so that earlier ones have the first claim on the funds. */
   async function start(orders: Order[], decided?: () => void): Promise<void> {
     if (!(await wallet.usesRefs({ signal }))) throw new NoRefsError();
     const refs = orders.map(({ ref }) => ref);

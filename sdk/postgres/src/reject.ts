@@ -15,6 +15,7 @@ import {
 } from "@tallyport/quillway";
 
 import { type Database, RETRY_MS, sleep } from "./database.js";
+import type { OpenOrders } from "./openorders.js";
 import { hasExpired, type Terms as Order } from "./terms.js";
 
 /** How long a payment or a close may be out before a new wallet judges its order, since the funds may have changed. */
@@ -45,12 +46,13 @@ export class Rejecter {
   readonly #database: Database;
   readonly #wallet: Wallet;
   readonly #signal: AbortSignal;
+  readonly #open: OpenOrders;
   /** The orders that are on their way to a rejection. */
   #closing = 0;
   readonly #stalls = new WeakSet<Error>();
 
-  constructor(database: Database, wallet: Wallet, signal: AbortSignal) {
-    [this.#database, this.#wallet, this.#signal] = [database, wallet, signal];
+  constructor(database: Database, wallet: Wallet, open: OpenOrders, signal: AbortSignal) {
+    [this.#database, this.#wallet, this.#open, this.#signal] = [database, wallet, open, signal];
   }
 
   /** Whether an order could be neither paid nor closed, for a reason that all the account's orders share. */
@@ -60,31 +62,47 @@ export class Rejecter {
 
   /** Takes the failure to send an order. Whatever it throws sets the order aside. */
   async rejectIfLasting(order: Order, failure: Error, sendAgain: () => Promise<RefOutcome[]>): Promise<RefOutcome[]> {
-    if (isOwnFault(failure)) return this.#close(order, failure);
+    if (isOwnFault(failure)) return this.#closeForOwnFault(order, failure);
     if (!isForState(failure)) throw failure;
     if ([BelowReserveError, NotOpenedError, WrongKeysError].some((kind) => failure instanceof kind))
       await awaitOpeners(this.#database, order, this.#signal);
-    if (hasExpired(order)) return this.#close(order, new ExpiredError());
+    if (hasExpired(order)) return this.#closeForOwnFault(order, new ExpiredError());
     // A close that has to wait is paid when the account is topped up or unfrozen, or this replica's keys become right. That
     // is just when the refusal may have ended. So the order is judged again between two proofs that a close need not wait.
     const count = ++this.#closing;
-    const checkCloses = () =>
-      this.#wallet.checkCloses(count, { signal: this.#signal }).catch((obstacle: Error) => {
-        if (isRefusal(obstacle))
-          obstacle.message = `${failure.message}, and no ref can be closed now: ${obstacle.message}`;
-        if (obstacle instanceof Error) this.#stalls.add(obstacle);
-        throw obstacle;
-      });
     try {
-      await checkCloses();
+      await this.#checkClose(order, count, failure);
       return await sendAgain().catch(async (refusal: Error) => {
         if (!isForState(refusal)) throw refusal;
-        await checkCloses();
+        await this.#checkClose(order, count, refusal);
         return this.#close(order, refusal);
       });
     } finally {
       this.#closing--;
     }
+  }
+
+  /** Signs even a close that has to wait, unless its fee may be another order's funds. */
+  async #closeForOwnFault(order: Order, fault: Error): Promise<RefOutcome[]> {
+    try {
+      await this.#checkClose(order, ++this.#closing, fault).catch((obstacle) => {
+        if (obstacle instanceof FundsInUseError || this.#open.claimsBefore([order]).length > 0) throw obstacle;
+      });
+      return await this.#close(order, fault);
+    } finally {
+      this.#closing--;
+    }
+  }
+
+  /** Throws why an order that has failed cannot be closed now, as one of so many. */
+  #checkClose(order: Order, count: number, failure: Error): Promise<void> {
+    const options = { signal: this.#signal, claims: this.#open.claimsBefore([order]) };
+    return this.#wallet.checkCloses(count, options).catch((obstacle: Error) => {
+      if (isRefusal(obstacle))
+        obstacle.message = `${failure.message}, and no ref can be closed now: ${obstacle.message}`;
+      if (obstacle instanceof Error) this.#stalls.add(obstacle);
+      throw obstacle;
+    });
   }
 
   /** Waits a while for a close of the order's ref. Another replica's payment may win all the same. */

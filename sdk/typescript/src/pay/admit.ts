@@ -61,6 +61,8 @@ export class Admission {
     });
     if (this.#fresh().length === 0) return payer.inTurn(() => this.#accept(payer.account, undefined, false));
     for (const o of this.#fresh()) if (o.payment && !o.old && !hasPast(o)) checkNew(payer.sender.account, o.payment);
+    // A balance that is out of date could seem to cover the claims too.
+    if (this.#claims.length > 0) await payer.refreshToSign(0, false, signal);
     await payer.fromProof(signal, async (remembered) => {
       const [{ account }, view] = [payer, orders.view(false)];
       // A minted claim that has lapsed would be signed in vain, and a hole would then be no error.

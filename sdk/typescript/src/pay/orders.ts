@@ -129,7 +129,7 @@ export class Orders {
    * longer covers, as when another wallet has spent its funds, holds none. Nor does one that no call will sign again, if its
    * transfer has lapsed, nor a claim that the account does not cover.
    */
-  checkFreeFunds(cost: bigint, claims: bigint[], balance: bigint): void {
+  checkFreeFunds(cost: bigint, claims: bigint[], balance: bigint, mayUseReserve = false): void {
     const { account, currency } = this.#payer;
     const [spare, newestSpare] = [balance - currency.reserve, account.balance - currency.reserve];
     let free = spare - this.#owed;
@@ -138,7 +138,15 @@ export class Orders {
     const holdsNone = (o: OpenOrder) =>
       (o.calls === 0 && o.state.hasLapsed(view)) || (o.cost > spare && o.cost > newestSpare);
     if (cost > free) for (const o of this.byRef.values()) if (holdsNone(o)) free += o.cost;
-    this.#payer.checkFunds(cost, free, cost <= spare ? FundsInUseError : undefined);
+    this.#payer.checkFunds(cost, free, cost <= spare || mayUseReserve ? FundsInUseError : undefined);
+  }
+
+  /** Whether the account covers a claim, or a payment that a call is waiting for. */
+  expectsPayments(claims: bigint[]): boolean {
+    const { account, currency } = this.#payer;
+    const spare = account.balance - currency.reserve;
+    for (const o of this.byRef.values()) if (o.payment && o.calls > 0 && o.cost <= spare) return true;
+    return claims.some((amount) => amount + currency.minFee <= spare);
   }
 
   open(order: OpenOrder): void {

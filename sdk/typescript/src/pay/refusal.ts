@@ -16,8 +16,15 @@ export const isRefusal = (error: unknown): boolean =>
   (mayPass(error) && !(error instanceof OutdatedError || error instanceof BlockedError)) ||
   [ReceiverFrozenError, InvalidPaymentError, RefReusedError].some((kind) => error instanceof kind);
 
-export async function checkCloses({ payer, orders }: Engine, count: number, signal: AbortSignal): Promise<void> {
-  await payer.refresh(FRESH_MS, signal);
+export async function checkCloses(
+  { payer, orders }: Engine,
+  count: number,
+  claims: bigint[],
+  signal: AbortSignal,
+): Promise<void> {
+  await payer.refresh(claims.length > 0 ? 0 : FRESH_MS, signal);
   const fee = payer.checkTerms([{ to: payer.address, amount: 0n }], () => true);
   orders.checkFreeFunds(fee * BigInt(count), [], payer.account.balance + payer.currency.reserve); // which a close may spend
+  // Payments may not, and so would lack the fees if they came second.
+  if (orders.expectsPayments(claims)) orders.checkFreeFunds(fee * BigInt(count), claims, payer.account.balance, true);
 }
