@@ -488,7 +488,7 @@ $$;
 -- The ledger takes transfers with refs in any order. So an order is held back while an earlier freeze, unfreeze, admission or rekey
 -- of its receiver, or of its payee, is pending; but a freeze is urgent, and waits for no rekey. Such an order has the status 'held', and
 -- is given only if that is asked for, or if its time has passed. An order that is barred goes only to a payer that asks for those, since
--- another would pay it. The + 0 keeps the planner from reading all earlier orders.
+-- another would pay it, and it holds none back. The + 0 keeps the planner from reading all earlier orders.
 CREATE OR REPLACE FUNCTION quillway_queue(the_key bytea, the_term text, was_saved bigint, was_decided bigint, after bigint, after_ref bytea, most integer,
   with_held boolean)
   RETURNS SETOF quillway_order_row LANGUAGE plpgsql SET enable_seqscan = off AS $$
@@ -504,7 +504,7 @@ BEGIN
       reason, transfer_id, height, even_if_frozen, alias, origin
     FROM quillway_orders AS o LEFT JOIN LATERAL (
       SELECT true AS waits FROM quillway_orders AS e
-      WHERE e.account = the_account AND e.status = 'pending' AND substr(e.receiver, 33, 1) IN ('\x02', '\x03', '\x05', '\x0a')
+      WHERE e.account = the_account AND e.status = 'pending' AND e.reason = '' AND substr(e.receiver, 33, 1) IN ('\x02', '\x03', '\x05', '\x0a')
         AND (substr(e.receiver, 33, 1), substr(o.receiver, 33, 1)) <> ('\x0a', '\x02')
         AND substr(e.receiver, 1, 32) IN (substr(o.receiver, 1, 32), quillway_payee(o.receiver)) AND e.position + 0 < o.position LIMIT 1) AS earlier ON true
     WHERE account = the_account AND status = 'pending' AND position > after AND NOT quillway_is_in_doubt(o, the_origin)

@@ -8,6 +8,6 @@ steps-4. Found by a model that tested the fix and wrote none of it.
 
 **Fix.** The queue gives a barred row only to a payer that asks for held-back rows too, as this release's do. The rule is in SQL, so it serves both languages.
 
-**Cost.** While only replicas of e266838b pay, a barred order stays pending. If it is an unfreeze or an admission, so do the later orders of its receiver, even a freeze.
+**Cost.** While only replicas of e266838b pay, a barred order stays pending. So it no longer holds later orders back, or a freeze would wait as long.
 
 **Test.** `TestARejectedRekeyBarsAnUnfreezeButNoFreezeAndNothingAfterTheNextRekey`.

@@ -200,7 +200,7 @@ func TestARejectedRekeyBarsAnUnfreezeButNoFreezeAndNothingAfterTheNextRekey(t *t
 	const due = "SELECT string_agg(encode(ref, 'escape'), '') FROM quillway_accounts AS a, quillway_pending(chain || address, term, 0, 0, 0, '', 9)"
 	require.Equal(t, "b", must(p.text(due)))
 	p.exec(durably + "UPDATE quillway_orders SET status = 'confirmed' WHERE ref = 'b'")
-	require.Empty(t, must(p.text(due)))
+	require.Equal(t, "e", must(p.text(due)), "nor does one hold a later order back")
 }
 
 func TestOrdersThatWaitForATopUpAreJudgedInTheirOrder(t *testing.T) {
