@@ -70,6 +70,7 @@ type question struct {
 	hint          ledger.Key // is asked first
 	claimantsOnly bool       // only peers that claim the request's height are asked
 	old           bool       // few signers keep the answer, so listed gateways are asked before them
+	spreads       bool       // many like it are asked at once, more than one peer's link takes
 
 	// hashFor, if it is set, gives the request's hash for each part.
 	hashFor func(number uint64) ledger.Hash
@@ -273,11 +274,16 @@ func (r *round) choose(p *part, peers []candidate, hedges bool) (ledger.Key, boo
 	if i := slices.IndexFunc(free, func(c candidate) bool { return r.sources[c.key].favoured }); i >= 0 && !hedges {
 		return free[i].key, true
 	}
-	if p.dueAt.IsZero() {
+	if p.dueAt.IsZero() && r.isSpread() {
+		return draw(free, candidate.promiseWhileBusy)
+	} else if p.dueAt.IsZero() {
 		return draw(free, candidate.promise)
 	}
 	return draw(free, candidate.weight)
 }
+
+// isSpread leaves out questions of several parts. Those are bound by bytes, and more of them at once would only crowd a thin link.
+func (q *question) isSpread() bool { return q.spreads && len(q.parts) == 1 }
 
 // launch calls a peer for a part, and reports whether there was one to call.
 func (r *round) launch(ctx context.Context, p *part, peers []candidate, hedges bool) bool {
@@ -300,8 +306,13 @@ func (r *round) launch(ctx context.Context, p *part, peers []candidate, hedges b
 	p.calls = append(p.calls, c)
 	s.open++
 	r.open++
+	end := func() {}
+	if r.isSpread() {
+		end = r.peers.noteCall(to)
+	}
 	r.calls.Go(func() {
 		c.verdict = r.put(wanted, c)
+		end()
 		if errors.Is(c.verdict, errLie) {
 			// A lie can cost a pairing to refute, and new keys cost nothing. So the next peer is not asked at once.
 			r.count("false", c.bytes)

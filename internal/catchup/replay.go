@@ -68,7 +68,7 @@ func (s *Syncer) replay(ctx context.Context, tips []*ledger.Tip, giver ledger.Ke
 	if r.how.hint = giver; len(tips) >= fewestLacked {
 		r.how, r.inCharge = question{pace: patient}, true
 		if last.Window() > 1 { // or the chain moves on by a window while one peer is waited for
-			r.how.pace.wait = min(patient.wait, last.Slack()/2)
+			r.how.pace.wait, r.how.spreads = min(patient.wait, last.Slack()/2), true
 		}
 	}
 	// A node that checks every signature anyway would save little by staying. One that holds these blocks is in time to vote.

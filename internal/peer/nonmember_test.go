@@ -173,7 +173,7 @@ func hog(t *testing.T, victim *node, nonMembers int) {
 		n := start(t, 100+i, dialOnly)
 		n.Want([]Member{victim.member()})
 		awaitLink(n, victim)
-		for range maxCalls {
+		for range MaxCalls {
 			go func() {
 				for t.Context().Err() == nil {
 					_, _ = n.Call(t.Context(), victim.key, []byte("dear"), MaxReplyBytes)
@@ -206,7 +206,7 @@ func TestNonMembersWithDearCallsDoNotKeepAnotherWaiting(t *testing.T) {
 	before := dear.Load()
 	reply, err := gateway.Call(t.Context(), signer.key, []byte("cheap"), MaxReplyBytes)
 	require.NoError(t, err)
-	require.Less(t, int64(binary.BigEndian.Uint64(reply))-before, int64(hogs*maxCalls/2), "it waited for its turn in one line")
+	require.Less(t, int64(binary.BigEndian.Uint64(reply))-before, int64(hogs*MaxCalls/2), "it waited for its turn in one line")
 	require.Less(t, time.Duration(dear.Load())*20*time.Millisecond, time.Since(began)/nonMembersShare[calls]+time.Second/4)
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // maxQueuedBytes bounds what waits for one peer on each lane.
-var maxQueuedBytes = [laneCount]int{Votes: 4 << 20, Bulk: 32 << 20, calls: maxCalls*MaxReplyBytes + 1<<20}
+var maxQueuedBytes = [laneCount]int{Votes: 4 << 20, Bulk: 32 << 20, calls: MaxCalls*MaxReplyBytes + 1<<20}
 
 // slotBytes is charged for each message besides its body, so that the bound holds for tiny ones too.
 const slotBytes = 64
