@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -37,5 +38,35 @@ func TestAWriteTakesOneSyncsTimeForEachFileWhetherOrNotThatIsNew(t *testing.T) {
 				require.NoError(t, left.Read(height, nil, func(LogRecord) bool { return true }))
 			}
 		}
+	})
+}
+
+func TestAWriteWaitsForNoSyncOfOldFilesThatAreBeingDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		l, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})), "log", 1)
+		require.NoError(t, err)
+		for height := range uint64(4) {
+			require.NoError(t, l.Append(LogRecord{Height: height, Data: []byte{1}}))
+		}
+		began, dropped := time.Now(), make(chan error, 2)
+		for range cap(dropped) {
+			go func() { dropped <- l.DropBelow(3) }()
+		}
+		synctest.Wait()
+		require.NoError(t, l.Append(LogRecord{Height: 3, Data: []byte{2}}))
+		assert.Equal(t, time.Second, time.Since(began))
+
+		require.NoError(t, <-dropped)
+		assert.Equal(t, 3*time.Second, time.Since(began), "each deletion is synced before the next")
+		require.NoError(t, <-dropped)
+		first, err := First(disk.CrashClone(vfs.CrashCloneCfg{}), "log")
+		require.NoError(t, err)
+		require.EqualValues(t, 3, first)
 	})
 }

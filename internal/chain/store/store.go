@@ -65,6 +65,7 @@ type Log struct {
 	dir               string
 	heightsPerSegment uint64
 
+	dropMu  wait.Mutex // taken before writeMu, so that old segments go one at a time
 	writeMu wait.Mutex // taken before mu
 	writing *segment   // kept in memory while file is open, so that it is never scanned mid-write
 	file    vfs.File
@@ -269,12 +270,17 @@ func (l *Log) Beyond(bytes, leastBytes uint64) ([]uint64, error) {
 // DropBelow deletes every segment that lies wholly below a height, unless it has a spared one. It syncs each deletion
 // before the next, or a power loss could undo only an earlier one, and leave a hole that looks like damage.
 func (l *Log) DropBelow(height uint64, spared ...uint64) error {
+	l.dropMu.Lock()
+	defer l.dropMu.Unlock()
 	numbers, err := l.segments()
 	numbers = slices.DeleteFunc(numbers, func(number uint64) bool {
 		return slices.ContainsFunc(spared, func(h uint64) bool { return h/l.heightsPerSegment == number })
 	})
 	for i := 0; err == nil && i < len(numbers) && numbers[i] < height/l.heightsPerSegment; i++ {
-		err = l.write(func() error { return l.remove(numbers[i]) }) // so an Append waits for one sync, and not for all
+		if err = l.write(func() error { return l.unlink(numbers[i]) }); err == nil {
+			failure := durable.SyncDir(l.fs, l.dir) // outside the lock, since a vote may be waiting for an Append
+			err = l.write(func() error { return failure })
+		}
 	}
 	return err
 }
@@ -381,6 +387,14 @@ func (l *Log) stopWriting() error {
 }
 
 func (l *Log) remove(number uint64) error {
+	if err := l.unlink(number); err != nil {
+		return err
+	}
+	return durable.SyncDir(l.fs, l.dir)
+}
+
+// unlink leaves it to the caller to sync the folder.
+func (l *Log) unlink(number uint64) error {
 	if l.writing != nil && l.writing.number == number {
 		if err := l.stopWriting(); err != nil {
 			return err
@@ -394,7 +408,7 @@ func (l *Log) remove(number uint64) error {
 	}
 	l.forget(number)
 	l.named = slices.DeleteFunc(l.named, func(n uint64) bool { return n == number })
-	return durable.SyncDir(l.fs, l.dir)
+	return nil
 }
 
 // segments lists the segments on disk, in order.
