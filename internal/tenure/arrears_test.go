@@ -155,3 +155,18 @@ func TestAProducerForgetsReadiesForADelayOnceSignersStopRepeatingThem(t *testing
 		require.Equal(t, lasts, s.State().Mandate != nil, cause)
 	}
 }
+
+func TestASignerWhoseDiskHasJustRecoveredBlamesNoProducerForItsBacklog(t *testing.T) {
+	slack := tenure.DefaultTiming.Slack
+	type story struct{ first, since time.Duration }
+	slow := slack * 3 / 10
+	eachCase(t, map[string]story{sound: {slow, slack}, "one slow save": {0, slack}, "long ago": {slow, 3 * slack}}, func(t *testing.T, c story, isSound bool) {
+		o := newQuickWorker(t)
+		for _, took := range []time.Duration{c.first, slow, 0, 0} {
+			o.Saved(took)
+		}
+		o.works(c.since, 0)
+		o.complaintOf(listed[0], loneLimit+slack)
+		require.Equal(t, isSound, o.State().Trouble != ledger.CauseBacklog)
+	})
+}

@@ -20,6 +20,8 @@ const (
 // ownDelays is what a node has measured of itself.
 type ownDelays struct {
 	saves     [2]time.Duration // how long the last two took
+	crawl     time.Duration    // the quicker of them, when both were last slow
+	crawledAt time.Time        // and when that was
 	saving    time.Duration    // since the last step
 	deafUntil time.Time        // it may not have read what came during a slow one
 	pauses    []pause          // that ended within the longest slack, oldest first
@@ -41,12 +43,19 @@ func (pm *pacemaker) saved(took time.Duration) {
 	if took > pm.timing.Slack/8 {
 		pm.own.deafUntil = pm.now.Add(took + pm.timing.Tick) // and so are heads
 	}
+	if both := min(took, pm.own.saves[1], slowestSync); both > pm.timing.Slack/8 {
+		pm.own.crawl, pm.own.crawledAt = both, pm.now.Add(took)
+	}
 }
 
 // diskAllowance is how much longer a block may take at this signer. The slack allows for a usual disk. One slow save counts
-// for nothing, since the process may only have been paused.
+// for nothing, since the process may only have been paused. With a window, the backlog of a slow disk takes a while to go after that.
 func (pm *pacemaker) diskAllowance() time.Duration {
-	allowance := syncsPerBlock * max(min(pm.own.saves[0], pm.own.saves[1], slowestSync)-pm.timing.Slack/8, 0)
+	sync := min(pm.own.saves[0], pm.own.saves[1], slowestSync)
+	if pm.tip.Window() > 1 && pm.now.Sub(pm.own.crawledAt) < pm.forgivenAfter() {
+		sync = pm.own.crawl
+	}
+	allowance := syncsPerBlock * max(sync-pm.timing.Slack/8, 0)
 	if pm.tip.Window() > 1 {
 		return 2 * allowance // each of its syncs may first wait for another block's
 	}
