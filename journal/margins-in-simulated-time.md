@@ -22,7 +22,7 @@ A replay asks for 32 blocks at once, and each question drew its peer alone, favo
 
 The draw now avoids peers whose links are full. That holds only for blocks of one run under a window of heights, since more large answers at once would crowd a thin link. Our first guess was a larger window, which would only have lengthened the queue.
 
-In 16 runs the median was then 2,521 ms and the worst 3,221. The test is `TestAReplayOfQuickBlocksDoesNotQueueItsCallsAtTheNearestPeer`.
+Then 106 runs of 106 passed, with a median of 2.6 s. The three worst took 3.7, 4.6 and 5.4 s, and were not traced. No signer in the five traces stayed with its replay, so that rule was not the cause there. The test is `TestAReplayOfQuickBlocksDoesNotQueueItsCallsAtTheNearestPeer`.
 
 ## Crawling disks
 
@@ -32,4 +32,4 @@ With syncs of 300 ms, some saves of a lock took 600 to 900 ms. They were waiting
 - **One of those 24 runs lost the turn,** 270 ms after the disks had recovered. A signer allowed for the quicker of its last two saves, so the first quick one ended its patience while the backlog was still there. With a window it now keeps the allowance for two slacks. The cost is that a hand-off in those 2 s is as slow as it was while the disks crawled. The test is `TestASignerWhoseDiskHasJustRecoveredBlamesNoProducerForItsBacklog`.
 - **Left:** a write that spans two files syncs them one after the other, which is about once in 16 blocks. To sync both at once would let a power loss keep the later file alone, and recovery would have to allow for that.
 
-With both mended, 40 runs of 40 passed, with a median of 3,263 ms and a worst of 3,839. That is a margin of one sync, and too few runs to show that it never misses. Neither cause came with the work on speed. At a6a32654, eight runs had a median of 3,295 ms and a worst of 3,503.
+With both mended, none of 85 runs lost the turn, but **one missed the limit, with a p99 of 4,255 ms.** The next were 4,047 and 3,855, and the median was 3.3 s. So this drill still fails about one run in a hundred. Neither cause came with the work on speed. At a6a32654, eight runs had a median of 3,295 ms and a worst of 3,503.
