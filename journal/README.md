@@ -203,6 +203,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Knowing less may add a question, and never a payment](knowing-less.md)
 - [Measurements up to ca594a4f](later-measurements.md)
 - [Links, refunds and bank files](links-refunds-and-bank-files.md)
+- [Looping the tests to find those that fail by chance](looping-the-tests.md)
 - [Narrow stripes for small, quick blocks](narrow-stripes.md)
 - [No maintenance window](no-maintenance-window.md)
 - [Numbering a receiver's rows in turn](numbering-in-turn.md)
@@ -233,6 +234,8 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Sixteen hashes at a time](sixteen-hashes-at-a-time.md)
 - [An hour's soak](soak.md)
 - [Spare Bitcoin nodes](spare-bitcoin-nodes.md)
+- [Sparing retries, and a load that lives through an outage](sparing-retries.md)
+- [Starved nodes, outages and turns](starved-nodes-and-turns.md)
 - [Suspicions about the connectors](suspicions-about-connectors.md)
 - [Suspected wrong answers about gateways](suspicions-about-gateways.md)
 - [Suspicions about storage](suspicions-about-storage.md)
@@ -244,8 +247,10 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [The outside check joins the repository](the-outside-check.md)
 - [The pacemaker stands apart from the voting rules](the-pacemaker-stands-apart.md)
 - [The producer's part of a wait](the-producers-part-of-a-wait.md)
+- [The ceiling of quick blocks, and an overload of minutes](the-quick-ceiling.md)
 - [A way past a forged anchor](trusted-block.md)
 - [Are the known bugs fixed, each with a test?](trying-the-known-bugs-fixes.md)
+- [Two hundred million accounts with quick blocks](two-hundred-million-quickly.md)
 - [Watching a network](watching-a-network.md)
 - [What a refounding keeps](what-a-refounding-keeps.md)
 - [What a wallet cannot prevent](what-a-wallet-cannot-prevent.md)

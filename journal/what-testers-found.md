@@ -15,9 +15,20 @@ Each tester was a model that had written none of the code, and had 15 to 40 minu
 | Starting and catching up | Second fixes | anchors | | | | 1 | 1 | 2 |
 | Refunds, links and `cancel` | Second fixes | tenders | 4 | 2 | | | 1 | 2 |
 
-The clients' record had four runs on e266838b, with 284 faults and 142,787 transfers. Nothing confirmed was lost, nothing forked, and no ref was paid twice. It has not been run on the fixes.
+The clients' record had four runs on e266838b, with 284 faults and 142,787 transfers. Nothing confirmed was lost, nothing forked, and no ref was paid twice.
 
 **`cancel` keeps yielding losses.** Both of its testers found ways for it to exit with 0 before a payment was made, mostly where a numbered row or refund has lost its number to another machine. If the next tester finds another, its design should change.
+
+## After the work on speed
+
+| Part | Finds | Outcome |
+|---|---|---|
+| Catching up, starts and full disks | None in twelve runs of faults, three of them beside e266838b. Three faults by reading. | Those three are mended |
+| Wallets, replicas and bank files | steps-1 to -7: a loss, five wrong answers and a refusal. Fixes caused three, and three were gaps in fixes. | All fixed |
+| Turns, stripes, hashes and gateways | relays-1: a speed-up let a censor keep its turn after an outage | Fixed |
+
+The fixes of those eight have had no new tester. The clients' record ran twice with `--quick`. Seed 90417 broke no check. Seed 51877 mixed in e266838b, whose gateways gave six old answers, as in ledgered-2.
+On a6a32654, the record's seed 9101 broke no check in 96 faults, and 81,464 fresh seeds of the simulator passed.
 
 ## The scripts of e266838b's bugs
 

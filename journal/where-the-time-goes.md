@@ -316,3 +316,58 @@ Small packets cost the votes nothing that shows: a gateway had committed 364 ms 
 ## The seventh run: after the work on speed
 
 **The questions, written before the run.** On the fifth run's machines, what have the changes since gained in each scene, with 100 ms blocks? What do 30% of forgers cost at this size? And does the brief's own job meet its targets: 200 signers, 5,000 payments a second, 40 million accounts and the default 2 s blocks, which have not run at this size for two releases?
+
+This was ae2af657. [All its tables](../bench/results/where-ae2af657.md) are kept. The hosts were busier than in the fifth run: the most starved signer lost about 60% of its cores, against 21 to 48%, and the most starved gateway 37 to 56%, against about 20 to 30%.
+So the two runs are no fair test of any one change. Each change's own gain is in its own entry: [catching up](a-signer-that-is-behind.md), [turns](starved-nodes-and-turns.md), [hashes](sixteen-hashes-at-a-time.md), [stripes](one-stripe-for-a-quick-block.md), [gateways](a-gateways-bursts.md), [retries](sparing-retries.md) and [starts](a-start-that-waits-for-a-quorum.md).
+
+| p99 of the worst 30 s; every act that was played | Fifth run | Now | The loads' lateness | Target |
+|---|---|---|---|---|
+| Calm | 0.91, 0.90 s | 0.65, 0.66, **0.84, 0.76 s** | Under 0.1 s | 0.7 s |
+| The heaviest 30% frozen | 1.69 s | **4.89 s;** 1.77 s | Under 0.1 s; 119 ms: void | 2 s |
+| The surge | 1.64 s | 0.73 s | Under 0.1 s | 2 s |
+| A lost region; its return | 2.03; 0.87 s, at 50 ms | 2.08; 0.78 s | Under 0.1 s | 3 s |
+| A killed producer; a silent one | | 0.71; 0.96 s | Under 0.1 s; 110 ms: void | 2 s |
+| 30% forging, with the lab around the signers | | 1.68 s | 111 ms: void | 2 s |
+| A partition of 10 s: the longest wait | 19 s, at 50 ms | **15.0 s** | 202 ms: void | 13 s |
+| Every node killed for 10 s: the longest wait | 50 s, at 50 ms | **74 s** | 23 s: void | 40 s |
+
+All 18.7 million payments were confirmed. AUDITS Of 68 million reads, 2.9 million failed, nearly all while every node was down. A late load puts off its second tries, which spares the gateways, so a void figure can err either way.
+
+| A payment in the first calm act, in ms | Typical | Its limit | Slowest 1% | Their limit |
+|---|---|---|---|---|
+| From due until its block's seal begins | 111 | 99 | 193 | 205 |
+| Sealing | 8 | 0 | 18 | 0 |
+| Until its gateway has the certificate | 386 | 347 | 413 | 319 |
+| Until the wallet knows | 10 | 0 | 42 | 0 |
+| **In all** | **514** | 446 | **666** | 524 |
+
+| From the seal, in the median block | Half | 90% | Last | 70% of the weight | Its limit |
+|---|---|---|---|---|---|
+| Signers have the head | 66 | 115 | 348 | 97 | 85 |
+| have checked the body, and have it on disk | 134 | 157 | 382 | 140 | 85 |
+| have locked | 174 | 210 | 369 | 204 | 170 |
+| have signed | 267 | 320 | 424 | 308 | 255 |
+| Gateways have committed it | 377 | 415 | 427 | 377 (half) | 332 |
+
+Up to the 90%, a signer spent 118 ms waiting for the body, 11 computing, 7 on disk and 143 waiting for others' votes. It used 0.51 of a core, against 0.63, and sent 3,700 packets a second, against 5,500. The busiest gateway used 1.95 cores, against 2.69.
+The last tenth of the signers had 35% of their cores stolen, and the quicker half 4%. No calm act had a hand-off but its elections.
+
+**A wrong guess.** We took the busiest gateway's 150 ms until a payment is sent for the cause of its tail. That mean is still 155 ms, and the tail has gone. We did not trace it.
+
+### What stands in the way
+
+1. **Calm misses when a host starves a gateway.** In the two acts that missed, about 80% of the slowest 1% went through one or two gateways, and the most starved had 46 and 56% of its cores stolen. A wallet leaves such a gateway only once its payment is late. The slowest 1% take 1.3 times their limit in the best act, and 2.1 in the worst.
+2. **Frozen, a starved signer still sets the pace.** In the act of 4.89 s one had 67% of its 3 cores stolen, and the tunnel wanted most of the rest. Nobody was seconds behind at the freeze any more, but a needed signer must check everything. Blocks took 0.9 s, and the worst seconds were a hand-off of 2.5 s just before the thaw. The fifth run's 1.69 s had no such machine, so we cannot say whether the changes helped or hurt here.
+3. **A cold start waits for its slowest gateway.** Half of the nodes had opened their data in 7.8 s, and 90% in 11.3. Signers now answer the roll call while they open, but gateways do not. One with 45% stolen took 23 s, and blocks resumed 2 s later. The fifth run's slowest node took 13 s. Fourteen loads' longest waits were 48 to 55 s; the hot payer's load grew to 11 GB, and ran 23 s late.
+4. **After a partition,** seals resumed 11.5 s after the last, and the backlog took 3 to 4 s, with one hand-off where there had been five or more. The cut itself takes up to 2 s to reach every machine, and so does the heal.
+
+### The brief's own job
+
+The same machines then ran a network with the default 2 s blocks and 5,000 payments a second, with the lab around every node. Each gateway was promised 4,500 a second, since the default blocks cannot hold 5,000 for 15 gateways.
+
+**Calm had a p99 of 2.65 s, against a target of 3,** and a median of 1.61 s.
+
+**The faults are not measured at that rate.** We had shortened the time that loads get to prepare, and seven of the 15 were still reading nonces when each later act began. That time is as it was again, and `bench/country` now voids an act that lacks a load.
+With the other eight, the p99 was 2.61 s through a reorg, 4.86 s through two blocks in a partition, 3.26 s for a silent producer, and 2.72 s for a killed one with late commitments.
+
+**Not run at this size:** a power cut that drops unsynced writes, 200 million accounts, a connection for each wallet, and capped links.

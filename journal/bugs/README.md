@@ -776,7 +776,9 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Nobody could approve between a notice and its change](bug-e266838b-K28.md)
 - [A mistaken rollback destroyed a signer's votes](bug-e266838b-K3.md)
 - [A row that said `pesos` paid dollars](bug-e266838b-K4.md)
+- [A stop that met an election made three turns in a row](bug-e266838b-K40.md)
 - [A request that its second gateway refused waited for a frozen first](bug-e266838b-K41.md)
+- [A producer that was still catching up won an election](bug-e266838b-K44.md)
 - [Two commands did not say what they were waiting for](bug-e266838b-K45.md)
 - [A replaced key kept powers that nobody had told its owner of](bug-e266838b-K5.md)
 - [With no right to delete, a bucket stopped being a backup](bug-e266838b-K8.md)
@@ -1002,7 +1004,15 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [The early bids of a race among quick blocks came late](bug-early-bids-came-late.md)
 - [A bucket that the lab had frozen still answered](bug-frozen-bucket-answers.md)
 - [Liars and a partition could get a payment a lower status](bug-payment-status-in-a-stall.md)
+- [After an outage that left no backlog, a censor kept its turn for 16 s](bug-relays-1.md)
 - [A slow simulated second passed for a stopped clock](bug-simulated-second-takes-minutes.md)
+- [The halves of a refused batch raced for the funds](bug-steps-1.md)
+- [A bank file that was stamped in UTC was paid early](bug-steps-2.md)
+- [A later order's close took the funds of one that was held back](bug-steps-3.md)
+- [Beside a replica of e266838b, the unfreeze behind a rejected rekey was confirmed](bug-steps-4.md)
+- [A large order was refused if a row with a ref opened the receiver of small rows with none](bug-steps-5.md)
+- [Through a pipe, `genesis check` passed a private network that had become open](bug-steps-6.md)
+- [A replica that had been paused gave a held-back order's funds to a later one](bug-steps-7.md)
 - [Busy signers all but stopped serving blocks](busy-signers-stop-serving-blocks.md)
 - [After an outage, a wallet's oldest calls could sign last](calls-signed-out-of-order-after-an-outage.md)
 - [Some connections took minutes to notice that the other end was gone](dead-connections.md)
