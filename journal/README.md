@@ -204,6 +204,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Measurements up to ca594a4f](later-measurements.md)
 - [Links, refunds and bank files](links-refunds-and-bank-files.md)
 - [Looping the tests to find those that fail by chance](looping-the-tests.md)
+- [Two drills in simulated time had no margin](margins-in-simulated-time.md)
 - [Narrow stripes for small, quick blocks](narrow-stripes.md)
 - [No maintenance window](no-maintenance-window.md)
 - [Numbering a receiver's rows in turn](numbering-in-turn.md)

@@ -317,7 +317,7 @@ Small packets cost the votes nothing that shows: a gateway had committed 364 ms 
 
 **The questions, written before the run.** On the fifth run's machines, what have the changes since gained in each scene, with 100 ms blocks? What do 30% of forgers cost at this size? And does the brief's own job meet its targets: 200 signers, 5,000 payments a second, 40 million accounts and the default 2 s blocks, which have not run at this size for two releases?
 
-This was ae2af657. [All its tables](../bench/results/where-ae2af657.md) are kept. The hosts were busier than in the fifth run: the most starved signer lost about 60% of its cores, against 21 to 48%, and the most starved gateway 37 to 56%, against about 20 to 30%.
+This was ae2af657. [All its tables](../bench/results/where-ae2af657.md) are kept. The hosts were busier than in the fifth run: the most starved signer lost about 60% of its cores, against 27 to 52%, and the most starved gateway 37 to 56%, against 19 to 33%. Those are the calm acts.
 So the two runs are no fair test of any one change. Each change's own gain is in its own entry: [catching up](a-signer-that-is-behind.md), [turns](starved-nodes-and-turns.md), [hashes](sixteen-hashes-at-a-time.md), [stripes](one-stripe-for-a-quick-block.md), [gateways](a-gateways-bursts.md), [retries](sparing-retries.md) and [starts](a-start-that-waits-for-a-quorum.md).
 
 | p99 of the worst 30 s; every act that was played | Fifth run | Now | The loads' lateness | Target |
@@ -331,7 +331,7 @@ So the two runs are no fair test of any one change. Each change's own gain is in
 | A partition of 10 s: the longest wait | 19 s, at 50 ms | **15.0 s** | 202 ms: void | 13 s |
 | Every node killed for 10 s: the longest wait | 50 s, at 50 ms | **74 s** | 23 s: void | 40 s |
 
-All 18.7 million payments were confirmed. AUDITS Of 68 million reads, 2.9 million failed, nearly all while every node was down. A late load puts off its second tries, which spares the gateways, so a void figure can err either way.
+All 18.7 million payments were confirmed. The 15 audits were clean. Of 68 million reads, 2.9 million failed, nearly all while every node was down. A late load puts off its second tries, which spares the gateways, so a void figure can err either way.
 
 | A payment in the first calm act, in ms | Typical | Its limit | Slowest 1% | Their limit |
 |---|---|---|---|---|
@@ -350,7 +350,7 @@ All 18.7 million payments were confirmed. AUDITS Of 68 million reads, 2.9 millio
 | Gateways have committed it | 377 | 415 | 427 | 377 (half) | 332 |
 
 Up to the 90%, a signer spent 118 ms waiting for the body, 11 computing, 7 on disk and 143 waiting for others' votes. It used 0.51 of a core, against 0.63, and sent 3,700 packets a second, against 5,500. The busiest gateway used 1.95 cores, against 2.69.
-The last tenth of the signers had 35% of their cores stolen, and the quicker half 4%. No calm act had a hand-off but its elections.
+The last tenth of the signers had 35% of their cores stolen, and the quicker half 4%. In the calm acts' measured seconds, no gap between seals was over 226 ms. The third logged one hand-off, which fell outside them.
 
 **A wrong guess.** We took the busiest gateway's 150 ms until a payment is sent for the cause of its tail. That mean is still 155 ms, and the tail has gone. We did not trace it.
 
@@ -365,9 +365,9 @@ The last tenth of the signers had 35% of their cores stolen, and the quicker hal
 
 The same machines then ran a network with the default 2 s blocks and 5,000 payments a second, with the lab around every node. Each gateway was promised 4,500 a second, since the default blocks cannot hold 5,000 for 15 gateways.
 
-**Calm had a p99 of 2.65 s, against a target of 3,** and a median of 1.61 s.
+**Calm had a p99 of 2.65 s, against a target of 3,** and a median of 1.61 s. The 15 audits were clean.
 
-**The faults are not measured at that rate.** We had shortened the time that loads get to prepare, and seven of the 15 were still reading nonces when each later act began. That time is as it was again, and `bench/country` now voids an act that lacks a load.
+**The faults are not measured at that rate.** We had shortened the time that loads get to prepare, and seven or more of the 15 were still reading nonces when each later act began. That time is as it was again, and `bench/country` now voids an act that lacks a load.
 With the other eight, the p99 was 2.61 s through a reorg, 4.86 s through two blocks in a partition, 3.26 s for a silent producer, and 2.72 s for a killed one with late commitments.
 
 **Not run at this size:** a power cut that drops unsynced writes, 200 million accounts, a connection for each wallet, and capped links.
