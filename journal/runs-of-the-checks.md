@@ -32,3 +32,6 @@ Runs 0 to 3 shared the machine with other work that had a higher priority, and g
 | 23 | a6a32654 | 993 s | None | None |
 | 24 | a6a32654, by the project's CI | 1,086 s | None | `TestAnEmptyNodeCatchesUpHoweverLongTheTurnHasLasted`, under the race detector. It was the product's fault: a node kept asking peers that it had caught lying. |
 | 25 | c796bd0d, with the work on speed | 2,179 s, beside other work at a load of up to 300 | None | Two, [both mended in the product](looping-the-tests.md): a read that rested too long in an outage, and a replica's book that wrote too much at once |
+| 26 | 91aa2364 | 952 s | None | None |
+| 27 | 91aa2364, with a cold cache | 1,034 s | None | None |
+| 28 | 91aa2364, by the project's CI | 1,000 s | None | None |
