@@ -16,7 +16,7 @@ const testName = `\b((?:Test|Fuzz)[A-Z]\w+)`
 
 // inTests returns what a pattern's group matches in all the tests' source.
 func inTests(t *testing.T, pattern string) (found []string) {
-	for _, top := range []string{"client", "cmd", "deploy", "internal", "ledger", "sdk/python", "test"} {
+	for _, top := range []string{"client", "cmd", "deploy", "docs", "internal", "ledger", "sdk/python", "test"} {
 		require.NoError(t, fs.WalkDir(repository, top, func(name string, _ fs.DirEntry, err error) error {
 			if strings.HasSuffix(name, "_test.go") {
 				found = append(found, matches(read(t, name), pattern)...)
@@ -30,7 +30,7 @@ func inTests(t *testing.T, pattern string) (found []string) {
 // A promise or a known issue must not lose its test unnoticed. A name may be the beginning of several tests' names.
 func TestTheTestsThatTheGuaranteesNameExist(t *testing.T) {
 	tests := strings.Join(inTests(t, `(?m)^(func (?:Test|Fuzz)\w+)`), "\n")
-	for _, name := range matches(read(t, "docs/reference/promises.md")+read(t, "docs/known-issues.md"), testName) {
+	for _, name := range matches(read(t, "test/promises.md")+read(t, "docs/known-issues.md"), testName) {
 		require.True(t, strings.Contains(tests, "func "+name), "%s is gone", name)
 	}
 }
@@ -48,7 +48,7 @@ func TestEveryTestThatIsExpectedToFailHasAKnownIssue(t *testing.T) {
 type promise struct{ id, words, checks, mark string }
 
 func promises(t *testing.T) (all []promise) {
-	for _, row := range matches(read(t, "docs/reference/promises.md"), `(?m)^\| ([PFDE]\d+ \| .*) \|$`) {
+	for _, row := range matches(read(t, "test/promises.md"), `(?m)^\| ([PFDEN]\d+ \| .*) \|$`) {
 		cells := strings.Split(row, " | ")
 		require.Len(t, cells, 4, row)
 		all = append(all, promise{cells[0], cells[1], cells[2], cells[3]})
@@ -57,7 +57,7 @@ func promises(t *testing.T) (all []promise) {
 	return all
 }
 
-// testdata/promises.sum has a line for each promise that has been released, with the start of its words' hash.
+// test/promises.sum has a line for each promise, with the start of its words' hash.
 func TestNoPromiseIsRewordedOrDropped(t *testing.T) {
 	sums := map[string]string{}
 	for _, p := range promises(t) {
@@ -65,12 +65,12 @@ func TestNoPromiseIsRewordedOrDropped(t *testing.T) {
 		sums[p.id] = fmt.Sprintf("%.8x", sha256.Sum256([]byte(p.words)))
 	}
 	released := 0
-	for line := range strings.Lines(read(t, "docs/testdata/promises.sum")) {
+	for line := range strings.Lines(read(t, "test/promises.sum")) {
 		id, sum, _ := strings.Cut(strings.TrimSpace(line), " ")
-		assert.Equal(t, sum, sums[id], "the words of %s have changed; the top of docs/reference/promises.md says when they may", id)
+		assert.Equal(t, sum, sums[id], "the words of %s have changed; the top of test/promises.md says when they may", id)
 		released++
 	}
-	require.GreaterOrEqual(t, released, 242)
+	require.GreaterOrEqual(t, released, 520)
 }
 
 func TestEveryPromiseNamesACheckOfThisRepository(t *testing.T) {
@@ -80,12 +80,12 @@ func TestEveryPromiseNamesACheckOfThisRepository(t *testing.T) {
 }
 
 func TestAPromiseWithAKnownExceptionIsMarkedAsBroken(t *testing.T) {
-	qualified := matches(read(t, "docs/guarantees.md"), `(?m)^\| ([PFDE]\d[^|]*)\|`)
-	named := matches(read(t, "docs/known-issues.md")+strings.Join(qualified, ""), `\b([PFDE]\d+)\b`)
+	qualified := matches(read(t, "docs/guarantees.md"), `(?m)^\| ([PFDEN]\d[^|]*)\|`)
+	named := matches(read(t, "docs/known-issues.md")+strings.Join(qualified, ""), `\b([PFDEN]\d+)\b`)
 	require.NotEmpty(t, qualified)
 	for _, p := range promises(t) {
 		if slices.Contains(named, p.id) {
-			assert.Contains(t, p.mark, "**broken**", "mark %s in docs/reference/promises.md", p.id)
+			assert.Contains(t, p.mark, "**broken**", "mark %s in test/promises.md", p.id)
 		}
 	}
 }

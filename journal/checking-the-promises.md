@@ -1,7 +1,7 @@
 # Checking the promises, up to 82e19f7
 
 Every run of the two checks from outside, with each failure and its cause, and the bugs that broke each promise. The text is kept as it stood in the manual at 82e19f7.
-[The list of promises](../docs/reference/promises.md) says which hold today.
+[The list of promises](../test/promises.md) says which hold today.
 
 ## What each row found
 

@@ -1,7 +1,7 @@
 # Checking the promises after the redesigns
 
 Since 82e19f7, the rule for reads, the cold start, the keepers, the spreading of blocks and the snapshots have all been built anew. A model that wrote none of that code added their promises
-to [the list](../docs/reference/promises.md), as D80 to D96, and ran [the outside check](checking-the-promises.md#the-outside-check). This page has every run.
+to [the list](../test/promises.md), as D80 to D96, and ran [the outside check](checking-the-promises.md#the-outside-check). This page has every run.
 
 **No run lost a confirmation or gave a wrong answer.** Some missed a limit on time. [The newest runs](#runs-on-the-final-code) are below.
 
