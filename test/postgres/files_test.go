@@ -36,7 +36,7 @@ func (p *paper) backUpFilesAsTheGuideSays() (restore func()) {
 	restoreFiles := p.backUpFiles()
 	return func() {
 		restoreFiles()
-		for _, sql := range regexp.MustCompile(`(?m)^ +UPDATE quillway_.*`).FindAll(must(os.ReadFile("../../docs/restore-postgresql.md")), -1) {
+		for _, sql := range regexp.MustCompile(`(?m)^ +UPDATE quillway_.*`).FindAll(must(os.ReadFile("../../docs/older-networks.md")), -1) {
 			p.exec(durably + string(sql))
 		}
 	}
