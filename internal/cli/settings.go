@@ -21,7 +21,8 @@ func newSettingsCommand() *cobra.Command {
 		Short: "Show the network's settings, or change them without stopping it",
 		Long: `Show or change the network's settings: the currencies with their prices, the largest block,
 the promised rate, the block interval, the slack, the rule version, the standing producers,
-the listed gateways, which of those are keepers, and the key of the simulated base chain.
+the listed gateways, which of those are keepers and how many copies are enough, stand-ins,
+a private network's followers, self-upgrade, and the key of the simulated base chain.
 
 They change as signers do, and one proposal may change both. Anyone may propose.
 Each signer approves on its own machine, and once 70% of the weight has, anyone
