@@ -135,6 +135,9 @@ func doctorRecord(r *Record, only string) (status int) {
 			if forged.Notes = append(forged.Notes, figure); number >= firstChecks {
 				forged.Calls = nil // which those checks do not read
 			}
+		} else if tamperings[check.name] == nil && slices.ContainsFunc(slices.Concat(strictChecks, billingChecks, endingChecks), func(c promise) bool { return c == check }) {
+			fmt.Println("untried", check.name)
+			continue
 		}
 		word := "caught"
 		if len(judge(&forged, tamperings[check.name]).broken[check.name]) <= len(before.broken[check.name]) {

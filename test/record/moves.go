@@ -15,7 +15,7 @@ const moveLimit = 15_000
 
 func init() {
 	checks = append(checks, struct{ name, promises, says string }{"moves", "E540", "blocks resume within 15 s of a move of over 30% of the weight, and within 60 s of one of all signers and producers"})
-	// Not in the draw, since later cuts would miss those who have moved. Over 30% of the weight and a producer move, with
+	// One seed in three ends with it, since later cuts would miss those who have moved. Over 30% of the weight and a producer move, with
 	// no word of where the signers are. Then all signers and producers do, and advertise it, as an unlisted gateway that restarts needs.
 	episodes["moves"] = func(e *episode) {
 		for round, list := range [][]*node{append(e.blocking(), e.acting()), slices.Concat(e.signers, e.producers)} {

@@ -73,9 +73,7 @@ func (c *cluster) runMachine(name, role string, key int, env ...string) {
 	fatal(cmd.Start())
 	go func() {
 		within(3000+rand.Int64N(50_000), func() bool { return c.packages() != packages })
-		if role != "replica" || !c.stopped.Load() { // each start proves its backlog anew, which may take longer than a life
-			cmd.Process.Kill()
-		}
+		cmd.Process.Kill()
 	}()
 	for lines := bufio.NewScanner(out); lines.Scan(); {
 		if json.Valid(lines.Bytes()) {
