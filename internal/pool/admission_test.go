@@ -224,14 +224,14 @@ func TestNoncesNearARunWinOneMoreShareHoweverManyAccountsTheyAreOf(t *testing.T)
 }
 
 func TestThePromisedRateIsNotRefusedAtAnyBlockInterval(t *testing.T) {
-	slow := signers.Genesis()
+	slow := priced(signers.Genesis())
 	slow.BlockIntervalMillis = 10_000
 	withRig(t, options{genesis: slow}, func(r *rig) {
 		r.promise(promisedRate)
 		r.blockOf(payments(7, 0, r.settings.Load().PromisedPerBlock(slow.BlockInterval()))...)
 		for nonce := range uint64(10 * promisedRate) {
 			r.pass(time.Second / promisedRate)
-			require.NoError(r, r.submitAs(1, ledger.Payment{Amount: 1, Nonce: nonce}.Sign(slow.ChainID(), devKeys[0]))[0])
+			require.NoError(r, r.submitAs(1, ledger.Payment{Amount: 1, Fee: leastFee, Nonce: nonce}.Sign(slow.ChainID(), devKeys[0]))[0])
 		}
 	})
 }

@@ -35,8 +35,8 @@ func TestAnOldReadingDoesNotUndoWhatWasLearntAfterAGapInTheBlocks(t *testing.T) 
 func TestAPaymentThatComesWhileARunIsWorkedOutIsNotMissed(t *testing.T) {
 	const depth = 3 * pieceSteps
 	s := newStage(t, 0)
-	s.pool.add(ledger.Key{'g'}, false, append(run(1, depth, 0), unsigned(key(0), key(1), balance, depth, 0)))
-	s.pool.pending.mu = &interruptedLock{&s.pool.mu, func() { s.pool.Committed(s.commit(t, unsigned(key(2), key(0), depth, 0, 0))) }}
+	s.pool.add(ledger.Key{'g'}, false, append(run(1, depth, 0), unsigned(key(0), key(1), spendable, depth, 0)))
+	s.pool.pending.mu = &interruptedLock{&s.pool.mu, func() { s.pool.Committed(s.commit(t, unsigned(key(2), key(0), depth*(1+leastFee), 0, 0))) }}
 	s.pool.add(ledger.Key{'g'}, false, run(0, 1, 0))
 	require.Equal(t, depth+1, s.pool.Executable())
 }

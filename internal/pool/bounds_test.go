@@ -180,7 +180,7 @@ func TestTransfersThatMayWaitForEverLimitNoClient(t *testing.T) {
 	for name, strand := range map[string]func(*rig){
 		"for funds": func(r *rig) {
 			r.offer(1, 0, 0, 50)
-			r.blockOf(sign(0, ledger.Payment{Amount: balance - 1}))
+			r.blockOf(sign(0, ledger.Payment{Amount: spendable - 1}))
 		},
 		"for a nonce": func(r *rig) {
 			r.offer(1, 0, 2, 50)

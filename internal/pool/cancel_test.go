@@ -18,7 +18,7 @@ func TestACloseBeatsAPaymentThatCameFirstAndIsOwed(t *testing.T) {
 			for gateway := range 2 {
 				t.Run(fmt.Sprintf("a payment by %s and a close by %s through gateway %d", paymentBy, closeBy, gateway), func(t *testing.T) {
 					withRefs(t, options{}, func(r *rig) {
-						payment, cancel := r.order(0, "invoice", paymentForm, amount(balance)), r.cancel(0, "invoice", closeForm)
+						payment, cancel := r.order(0, "invoice", paymentForm, amount(spendable)), r.cancel(0, "invoice", closeForm)
 						r.submit(0, payment)
 						r.settle()
 						require.False(r, r.pool.Cancels([]ledger.Transfer{payment}))

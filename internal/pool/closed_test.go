@@ -29,6 +29,7 @@ func TestAnAccountOfAClosedCurrencySendsNothingUntilItIsAdmitted(t *testing.T) {
 	for name, form := range map[string]func(*ledger.Payment){"by ref": machine(0), "by nonce": exactNonce} {
 		t.Run(name, func(t *testing.T) {
 			withRefs(t, options{}, func(r *rig) {
+				r.setPrices(0, 0) // or an account with nothing could send nothing anyway
 				free := r.sponsoredByUnopened(form)
 				r.submit(0, free)
 				r.closeCurrency()

@@ -128,7 +128,7 @@ var hostileOrders = map[string]func(s *stage, n int){
 	"one transfer frees a deep queue, and one twin strands it": func(s *stage, n int) {
 		s.add(falling(run(0, n, 0))...)
 		s.holds(n, 0)
-		s.block(unsigned(key(0), key(1), balance, 0, 0))
+		s.block(unsigned(key(0), key(1), spendable, 0, 0))
 		s.holds(0, n-1)
 		s.block(unsigned(key(1), key(0), balance, 0, 0))
 		s.holds(n-1, 0)
@@ -167,10 +167,10 @@ var hostileOrders = map[string]func(s *stage, n int){
 		s.client = 1
 		s.block()
 		s.add(refs(n, 1, func(int) claim { return claim{since: 1} })...)
-		s.block(unsigned(key(0), key(1), balance, 0, 0))
+		s.block(unsigned(key(0), key(1), spendable, 0, 0))
 		s.holds(0, n)
 		for i := range n / 256 {
-			s.block(unsigned(key(1), key(0), 1, uint64(i), 0))
+			s.block(unsigned(key(1), key(0), 1+leastFee, uint64(i), 0))
 		}
 		s.holds(n/256, n-n/256)
 	},

@@ -19,7 +19,10 @@ func (r *rig) rekey(sponsor int, generation uint32, spender int) ledger.Transfer
 	require.NoError(r, order.Sign(devKeys[0]))
 	approval, err := order.Finish()
 	require.NoError(r, err)
-	return r.order(sponsor, approval.Change(), func(p *ledger.Payment) { p.Kind, p.To, p.Amount, p.Approval = ledger.Rekey, key(0), 0, approval })
+	return r.order(sponsor, approval.Change(), func(p *ledger.Payment) {
+		p.Kind, p.To, p.Amount, p.Approval = ledger.Rekey, key(0), 0, approval
+		p.Fee = r.settings.Load().Currencies().Of(0).RekeyFee(approval.Change())
+	})
 }
 
 // by signs one of account 0's transfers again, with a key and for a generation.
@@ -144,7 +147,10 @@ func TestAPaymentWaitsForAnOpenerAndBlamesNobody(t *testing.T) {
 	withRefs(t, options{}, func(r *rig) {
 		waiting := []ledger.Transfer{r.order(0, "invoice", to(funded)), sign(2, ledger.Payment{To: key(funded)})}
 		r.submit(0, waiting...)
-		r.change(func(s *ledger.Settings) { s.SetOpeners(0, []ledger.Key{key(firm)}) })
+		r.change(func(s *ledger.Settings) {
+			s.Reserve = 0 // which openers take the place of
+			s.SetOpeners(0, []ledger.Key{key(firm)})
+		})
 		r.blockOf()
 		require.Equal(r, []Wait{WaitOpener, WaitOpener}, []Wait{r.waitOf(waiting[0]), r.waitOf(waiting[1])})
 		require.ErrorIs(r, r.refusal(r.order(3, "gift", to(funded))), accounts.ErrNotOpened)

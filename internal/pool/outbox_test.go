@@ -47,7 +47,7 @@ func TestEachRefusalHasItsError(t *testing.T) {
 
 func TestAPendingTransferSaysWhatItWaitsFor(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
-		last, all := pay(0, 2), sign(0, ledger.Payment{Nonce: 1, Amount: balance})
+		last, all := pay(0, 2), sign(0, ledger.Payment{Nonce: 1, Amount: spendable})
 		expect := func(wait Wait, nonce uint64) {
 			pending, _ := r.pending(0, last)
 			require.Equal(r, Pending{Transfer: last, Wait: wait, Nonce: nonce}, pending)
@@ -56,7 +56,7 @@ func TestAPendingTransferSaysWhatItWaitsFor(t *testing.T) {
 		expect(WaitNonce, 0)
 		r.submit(0, pay(0, 0))
 		expect(WaitFunds, 1)
-		r.blockOf(sign(1, ledger.Payment{To: key(0), Amount: 2}))
+		r.blockOf(sign(1, ledger.Payment{To: key(0), Amount: 2 * (1 + leastFee)}))
 		expect(WaitBlock, 0)
 		require.Len(r, r.block(), 3)
 	})

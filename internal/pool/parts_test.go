@@ -18,7 +18,7 @@ func (l testLedger) payout(t require.TestingT, from int, amount uint64) []ledger
 	for i := range 3 {
 		rows = append(rows, []ledger.Row{{To: key(1 - from), Amount: amount, Ref: ledger.NamedRef(key(from), fmt.Sprint(height, i))}})
 	}
-	payout, err := ledger.NewPayout(genesis.ChainID(), key(from), ledger.Policy{}, ledger.Payment{Nonce: account.Nonce, Since: max(height, 1)}, rows)
+	payout, err := ledger.NewPayout(genesis.ChainID(), key(from), ledger.Policy{}, ledger.Payment{Fee: leastFee, Nonce: account.Nonce, Since: max(height, 1)}, rows)
 	require.NoError(t, err)
 	require.NoError(t, payout.Sign(devKeys[from]))
 	parts, err := payout.Finish()

@@ -43,7 +43,7 @@ func TestTheReserveIsRequiredOfBothEnds(t *testing.T) {
 func TestAPendingTransferOutlastsARiseInPriceAndBlamesNobody(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
 		fresh := ledger.IdleAccount(1)
-		cheap, dust := paying(0, ledger.Payment{To: key(2), Amount: 1}), paying(1, ledger.Payment{To: fresh, Amount: 1, Fee: 5})
+		cheap, dust := paying(0, ledger.Payment{To: key(2), Amount: 1, Fee: leastFee}), paying(1, ledger.Payment{To: fresh, Amount: 1, Fee: 5})
 		r.submit(0, cheap, dust)
 		r.setPrices(5, 10)
 		for range 10 {

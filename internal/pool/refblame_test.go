@@ -16,12 +16,12 @@ func TestDrainingAndRefillingAnAccountBlamesNobody(t *testing.T) {
 	for name, form := range map[string]func(*ledger.Payment){"by ref": machine(0), "by nonce": exactNonce} {
 		t.Run(name, func(t *testing.T) {
 			withRefs(t, options{}, func(r *rig) {
-				bait := r.order(0, "bait", amount(balance))
+				bait := r.order(0, "bait", amount(spendable))
 				r.submit(0, bait)
 				for i := range 5 {
 					r.pass(r.interval)
 					require.Less(r, r.overdue(), waitLimit)
-					r.blockOf(r.order(0, i, to(1), amount(balance), form), r.order(1, i, to(0), amount(balance)))
+					r.blockOf(r.order(0, i, to(1), amount(spendable), form), r.order(1, i, to(0), amount(spendable+leastFee)))
 				}
 				require.Equal(r, []ledger.Transfer{bait}, r.block())
 			})
@@ -46,11 +46,11 @@ func TestACloseThatSpendsTheReserveLeavesNoPaymentWithAClock(t *testing.T) {
 // The censor includes the sender's other payments, and pays the sender, in every block.
 func TestNoBlockRestartsTheClockOfARefThatItsSenderCanAfford(t *testing.T) {
 	withRefs(t, options{}, func(r *rig) {
-		censored := r.order(0, "censored", amount(balance/2))
+		censored := r.order(0, "censored", costing(balance/2-leastReserve))
 		r.submit(0, censored)
 		r.submit(1, pay(1, 5)) // which never executes, so this gateway's clock is not what is measured
 		for i := range 4 {
-			here, elsewhere := r.order(0, 2*i, amount(balance/4)), r.order(0, 2*i+1, amount(balance/4))
+			here, elsewhere := r.order(0, 2*i, costing(balance/4)), r.order(0, 2*i+1, costing(balance/4))
 			r.submit(0, here)
 			r.pass(r.interval)
 			r.blockOf(elsewhere, here, r.order(2+i, i, to(0), amount(balance/2)))
@@ -161,7 +161,7 @@ func (b *bench) drawTransfer(t *rapid.T) ledger.Transfer {
 	near := func(n uint64, label string) uint64 {
 		return less(n+1, rapid.SampledFrom([]uint64{1, 1, 1, 0, 2, 4}).Draw(t, label))
 	}
-	receiver, sum := account.Draw(t, "to"), rapid.SampledFrom([]uint64{1, 2, balance / 3, balance / 2, balance}).Draw(t, "amount")
+	receiver, sum := account.Draw(t, "to"), rapid.SampledFrom([]uint64{1, 2, balance / 3, balance / 2, spendable, balance}).Draw(t, "amount")
 	ref, c := rapid.Uint64Range(0, 12).Draw(t, "ref")+height/2, claim{near(height, "since"), near(state.Nonce, "nonce")}
 	switch rapid.IntRange(0, 9).Draw(t, "form") {
 	case 0:

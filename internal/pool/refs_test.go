@@ -36,7 +36,7 @@ func withRefs(t *testing.T, o options, test func(*rig)) {
 // order signs a payment of 1 with a named ref, and claims the present state.
 func (r *rig) order(from int, name any, edits ...func(*ledger.Payment)) ledger.Transfer {
 	account, height := r.Account(key(from))
-	p := ledger.Payment{To: key(funded - 1), Amount: 1, Ref: ledger.NamedRef(key(from), fmt.Sprint(name)), Since: height, Nonce: account.Nonce}
+	p := ledger.Payment{To: key(funded - 1), Amount: 1, Fee: leastFee, Ref: ledger.NamedRef(key(from), fmt.Sprint(name)), Since: height, Nonce: account.Nonce}
 	for _, edit := range edits {
 		edit(&p)
 	}
@@ -58,6 +58,9 @@ func amount(n uint64) func(*ledger.Payment) { return func(p *ledger.Payment) { p
 func fee(n uint64) func(*ledger.Payment)    { return func(p *ledger.Payment) { p.Fee = n } }
 func to(account int) func(*ledger.Payment)  { return func(p *ledger.Payment) { p.To = key(account) } }
 func exactNonce(p *ledger.Payment)          { p.Since = 0 }
+
+// costing sets the amount that comes to n with the least fee.
+func costing(n uint64) func(*ledger.Payment) { return amount(n - leastFee) }
 
 // machine makes the transfer differ from another machine's for the same order.
 func machine(n int) func(*ledger.Payment) {
@@ -121,7 +124,7 @@ func TestAnOrderThatLacksFundsDelaysNoOther(t *testing.T) {
 // A gateway's ledger has a block before its outbox has settled it. The block's debits must not then be counted twice.
 func TestASenderThatSpendsAllItHasIsNotRefusedWhileABlockIsBeingSettled(t *testing.T) {
 	withRefs(t, options{}, func(r *rig) {
-		first, second, third := r.order(0, 1, amount(balance/2)), r.order(0, 2, amount(balance/4)), r.order(0, 3, amount(balance/2))
+		first, second, third := r.order(0, 1, costing(balance/2)), r.order(0, 2, costing(balance/4)), r.order(0, 3, costing(balance/2-leastReserve))
 		r.submit(0, first, second)
 		r.pass(time.Second)
 		block := r.commit(r, first, r.order(1, 1, to(0), amount(balance/4)))
@@ -133,7 +136,7 @@ func TestASenderThatSpendsAllItHasIsNotRefusedWhileABlockIsBeingSettled(t *testi
 	})
 	// With no credit in the block, its balance covers less than is still counted.
 	withRefs(t, options{}, func(r *rig) {
-		first, second, third := r.order(0, 1, amount(balance/2)), r.order(0, 2, amount(balance/4)), r.order(0, 3, amount(balance/4))
+		first, second, third := r.order(0, 1, costing(balance/2)), r.order(0, 2, costing(balance/4)), r.order(0, 3, costing(balance/4-leastReserve))
 		r.submit(0, first, second)
 		r.pass(time.Second)
 		block := r.commit(r, first)
@@ -152,7 +155,7 @@ func TestOfManyMachinesTransfersForOneRefOneIsCountedAndOneIsPaid(t *testing.T) 
 			withRefs(t, options{}, func(r *rig) {
 				var all []ledger.Transfer
 				for i := range maxReplacements {
-					all = append(all, r.order(0, "invoice", amount(balance), form, machine(i)))
+					all = append(all, r.order(0, "invoice", amount(spendable), form, machine(i)))
 				}
 				r.submit(0, all...)
 				r.submit(1, all[2])

@@ -130,7 +130,7 @@ func TestSendingElsewhereFirstCannotHoldBackAnOwedTransfer(t *testing.T) {
 func TestReplacementsAtOneListedGatewayCannotHoldBackAnothersTransfer(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
 		for i := range uint64(maxReplacements) {
-			r.submit(0, sign(0, ledger.Payment{Nonce: 1, Amount: balance - i}))
+			r.submit(0, sign(0, ledger.Payment{Nonce: 1, Amount: spendable - i}))
 		}
 		r.settle()
 		first := sign(0, ledger.Payment{Amount: 100})
@@ -231,7 +231,7 @@ func TestStrandedTransfersDoNotShutOutABulkSender(t *testing.T) {
 		var drains []ledger.Transfer
 		for stranger := range 4 {
 			r.submitAs(1, payments(stranger, 0, deepQueue*3/4)...)
-			drains = append(drains, sign(stranger, ledger.Payment{Amount: balance}))
+			drains = append(drains, sign(stranger, ledger.Payment{Amount: spendable}))
 		}
 		r.settle()
 		r.blockOf(drains...)
