@@ -251,29 +251,31 @@ func (s *site) eventsUntil(query, last string) (names []string) {
 }
 
 func TestAResumedStreamHearsOfAReorgOnEveryGateway(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, ownReadings)
-	first := w.open()
-	w.seal()
-	w.anchor(1)
-	w.seal(w.pay(0, 1, 0))
-	w.anchor(1)
-	w.eventually(func() bool { return first.now().view.AnchoredHeight == 2 })
-	live, hangUp := first.listen("", "")
-	defer hangUp()
-	past, hangUp := first.listen("?from=1", "")
-	defer hangUp()
-	ids := []string{live(api.EventAnchor).id, past(api.EventBlock).id} // the second has yet to catch up
-	for _, id := range ids {
-		require.NotContains(t, first.eventsUntil("?last_event_id="+id, api.EventAnchor), api.EventReorg)
-	}
-	w.reorg(1)
-
-	for _, s := range []*site{first, w.open()} { // which never saw the fork that lost
+	underBothRules(t, func(t *testing.T, rules func(*ledger.Genesis)) {
+		w := newWorld(t, rules)
+		first := w.open()
+		w.seal()
+		w.anchor(1)
+		w.seal(w.pay(0, 1, 0))
+		paid := w.chain.Tip().Height
+		w.anchor(1)
+		w.eventually(func() bool { return first.now().view.AnchoredHeight == paid })
+		live, hangUp := first.listen("", "")
+		defer hangUp()
+		past, hangUp := first.listen("?from=1", "")
+		defer hangUp()
+		ids := []string{live(api.EventAnchor).id, past(api.EventBlock).id} // the second has yet to catch up
 		for _, id := range ids {
-			require.Equal(t, api.EventReorg, s.eventsUntil("?last_event_id="+id, api.EventAnchor)[0])
+			require.NotContains(t, first.eventsUntil("?last_event_id="+id, api.EventAnchor), api.EventReorg)
 		}
-	}
+		w.reorg(1)
+
+		for _, s := range []*site{first, w.open()} { // which never saw the fork that lost
+			for _, id := range ids {
+				require.Equal(t, api.EventReorg, s.eventsUntil("?last_event_id="+id, api.EventAnchor)[0])
+			}
+		}
+	})
 }
 
 // A slow client's stream passes over the states that come while it reads, so the test gives it each state by hand.
@@ -313,37 +315,39 @@ func TestAStreamThatLagsHearsOfTheReorgOfAnAnchorThatItShowed(t *testing.T) {
 }
 
 func TestAStreamThatLagsHearsAgainOfAnAnchorWhoseForkCameBack(t *testing.T) {
-	t.Parallel()
-	s := newWorld(t, ownReadings).open()
-	s.seal()
-	s.anchor(1)
-	s.eventually(func() bool { return s.now().caughtUp && s.now().view.AnchoredHeight == 1 })
-	live := &stream{request: s.newRequest(new(front.Request)), next: chain.At(1, 0), moved: true, accounts: []ledger.Key{key(0)}}
-	live.baseTip = s.now().view.Fork.Tip().Hash
-	read := func(now *state) (events string) {
-		for {
-			part := live.advanceTo(now)
-			require.NoError(t, live.err)
-			if events += string(part.Body); part.Pending.Event != nil {
-				return events
+	underBothRules(t, func(t *testing.T, rules func(*ledger.Genesis)) {
+		s := newWorld(t, rules).open()
+		s.seal()
+		s.anchor(1)
+		s.eventually(func() bool { return s.now().caughtUp && s.now().view.AnchoredHeight == 1 })
+		live := &stream{request: s.newRequest(new(front.Request)), next: chain.At(1, 0), moved: true, accounts: []ledger.Key{key(0)}}
+		live.baseTip = s.now().view.Fork.Tip().Hash
+		read := func(now *state) (events string) {
+			for {
+				part := live.advanceTo(now)
+				require.NoError(t, live.err)
+				if events += string(part.Body); part.Pending.Event != nil {
+					return events
+				}
 			}
 		}
-	}
-	require.Contains(t, read(s.now()), "event: anchor")
-	var many []ledger.Transfer
-	for nonce := range uint64(200) { // more than one part
-		many = append(many, s.pay(0, 1, nonce))
-	}
-	s.seal(many...)
-	s.eventually(func() bool { return s.now().shownHeight() == 2 })
-	first := new(*s.now())
-	first.view = new(*first.view) // a fork that returns comes in a new view, and never in one that the stream has told of
-	s.reorg(1)
-	s.anchor(1)
-	s.eventually(func() bool { return s.now().view.AnchoredHeight == 2 })
-	require.Contains(t, string(live.advanceTo(s.now()).Body), "event: reorg")
+		require.Contains(t, read(s.now()), "event: anchor")
+		var many []ledger.Transfer
+		for nonce := range uint64(200) { // more than one part
+			many = append(many, s.pay(0, 1, nonce))
+		}
+		s.seal(many...)
+		s.eventually(func() bool { return s.now().shownHeight() == s.blocks.Tip().Height })
+		first := new(*s.now())
+		first.view = new(*first.view) // a fork that returns comes in a new view, and never in one that the stream has told of
+		s.reorg(1)
+		newest := s.blocks.Tip().Height
+		s.anchor(1)
+		s.eventually(func() bool { return s.now().view.AnchoredHeight == newest })
+		require.Contains(t, string(live.advanceTo(s.now()).Body), "event: reorg")
 
-	_, after, _ := strings.Cut(read(first), "event: reorg") // the old state stands in for its fork's return
-	require.Equal(t, 1, strings.Count(after, "event: anchor"))
-	require.NotContains(t, read(first), "event: anchor")
+		_, after, _ := strings.Cut(read(first), "event: reorg") // the old state stands in for its fork's return
+		require.Equal(t, 1, strings.Count(after, "event: anchor"))
+		require.NotContains(t, read(first), "event: anchor")
+	})
 }

@@ -46,25 +46,27 @@ func TestATokenIsNeverAnsweredFromAnOlderState(t *testing.T) {
 }
 
 func TestOnlyWhatIsSaidAboutAnchorsWaitsForTheBaseChain(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, ownReadings)
-	ahead, blind := w.open(), w.open()
-	old, fresh := w.pay(0, 1, 0), w.pay(0, 1, 1)
-	w.seal(old)
-	blind.stopBase()
-	blind.cutOff()
-	w.anchor(1)
-	anchored := ahead.about(old, "")
-	require.Equal(t, api.Anchored, as[api.Transfer](anchored).Status)
+	underBothRules(t, func(t *testing.T, rules func(*ledger.Genesis)) {
+		w := newWorld(t, rules)
+		ahead, blind := w.open(), w.open()
+		old, fresh := w.pay(0, 1, 0), w.pay(0, 1, 1)
+		w.seal(old)
+		blind.stopBase()
+		blind.cutOff()
+		w.anchor(1)
+		blind.catchUp() // with the mark, if there are any
+		anchored := ahead.about(old, "")
+		require.Equal(t, api.Anchored, as[api.Transfer](anchored).Status)
 
-	require.Equal(t, api.CodeBehind, blind.send(old, "", anchored.seen).Code)
-	balance := blind.get("/v1/accounts/"+key(1).String(), anchored.seen)
-	require.Equal(t, []string{"", anchored.seen}, []string{balance.Code, balance.seen})
-	reply := later(func() answer { return blind.send(fresh, "?wait=confirmed&timeout=5m", anchored.seen) })
-	blind.awaitWaiters(1)
-	w.seal(fresh)
-	blind.catchUp()
-	require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
+		require.Equal(t, api.CodeBehind, blind.send(old, "", anchored.seen).Code)
+		balance := blind.get("/v1/accounts/"+key(1).String(), anchored.seen)
+		require.Equal(t, []string{"", anchored.seen}, []string{balance.Code, balance.seen})
+		reply := later(func() answer { return blind.send(fresh, "?wait=confirmed&timeout=5m", anchored.seen) })
+		blind.awaitWaiters(1)
+		w.seal(fresh)
+		blind.catchUp()
+		require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
+	})
 }
 
 func TestNothingIsAnsweredWhileCatchingUp(t *testing.T) {

@@ -71,8 +71,11 @@ func (req *request) awaitMarkedStatuses(lookups []*lookup) {
 	for _, l := range doubted {
 		of = standing.Heights{First: min(of.First, l.entry.Place.Height()), Last: max(of.Last, l.entry.Place.Height())}
 	}
-	if err := req.awaitStatuses(of); err != nil {
-		for _, l := range doubted {
+	if req.awaitStatuses(of) == nil {
+		return
+	}
+	for _, l := range doubted { // an old transfer in a batch must not have the new ones refused
+		if err := req.awaitStatusesWithin(blockOf(l), 0); err != nil {
 			l.refusal = problem(err)
 		}
 	}
