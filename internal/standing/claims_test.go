@@ -165,6 +165,31 @@ func TestAGatewayKnowsOfAStallThatBeganInTheMiddleOfABlock(t *testing.T) {
 	require.False(t, r.view.isLevel(r.now))
 }
 
+// The other side of a partition has signed and anchored the blocks that were in flight. The gateway reaches half of the weight.
+func TestBlocksThatStraggleInDuringAStallSendNoWalletOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		beyondWindow uint64
+		sealedLater  time.Duration
+		unready      bool
+	}{
+		"they were in flight":           {},
+		"one was sealed since":          {sealedLater: 10 * time.Second, unready: true},
+		"more came than were in flight": {beyondWindow: 1, unready: true},
+	} {
+		r := newRig(t, 50, 50)
+		r.sayAll(vouching(0))
+		r.timeTo(r.current)
+		cutAt, height := r.now, r.facts.Tip.Window()+c.beyondWindow
+		delete(r.reports, r.signers[1])
+		r.run(11 * time.Second)
+		r.facts.BlockAt, r.facts.Tip.TimeMillis = r.now, uint64(cutAt.Add(c.sealedLater).UnixMilli())
+		r.commit(height)
+		r.say(vouching(height), 0)
+		r.run(time.Second)
+		require.Equal(t, c.unready, r.view.Unready(r.now) != Ready, name)
+	}
+}
+
 // It cannot become current, since the signers have signed one more block. It must take payments all the same.
 func TestAGatewayThatCatchesUpInAStallNoLongerLags(t *testing.T) {
 	r, midBlock := newRig(t, 31, 69), Report{Progress: Progress{Height: 1}, LastSigned: 2}

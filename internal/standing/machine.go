@@ -54,6 +54,7 @@ type Machine struct {
 
 	tickAt        time.Time // when the next tick is due
 	staleTicks    int       // since the gateway was last current
+	currentHeight uint64    // of its tip then
 	blindTicks    int       // since it last could read the base chain
 	weighedAt     time.Time
 	unweighed     bool      // an answer has come since
@@ -117,8 +118,19 @@ func (m *Machine) Step(now time.Time, facts GatewayFacts) (out Output) {
 		m.staleTicks = 0
 	}
 	m.view.Lapsed, m.view.CutOff = m.staleTicks > ticksToLapse, m.reach.cutOff || m.reach.unheard || m.view.Lagging
-	m.view.PassedBy = facts.BlockAt.Sub(m.view.VouchedAt) > MaxStaleness && now.Sub(facts.BlockAt) < facts.Tip.BlockInterval()+maxLag
+	if m.view.Current(now) {
+		m.currentHeight = facts.Tip.Height
+	}
+	m.view.PassedBy = facts.BlockAt.Sub(m.view.VouchedAt) > MaxStaleness && now.Sub(facts.BlockAt) < facts.Tip.BlockInterval()+maxLag &&
+		!m.tipIsStraggler()
 	return out
+}
+
+// tipIsStraggler reports whether the tip was already in flight while the gateway was current. Such a block can come long into a
+// stall, by way of its anchor, and is no sign that the chain goes on. Its height must agree with its date, which may be wrong.
+func (m *Machine) tipIsStraggler() bool {
+	tip := m.facts.Tip
+	return tip.Height <= m.currentHeight+tip.Window() && tip.Time().Before(m.view.VouchedAt.Add(MaxStaleness))
 }
 
 // Receive takes a peer's Answer or RelayRequest. A Question goes to Config.Answer instead, which needs no machine.
