@@ -76,14 +76,18 @@ func (in *inbox) postMessage(message tenure.Received, sender slots) {
 		enqueue(in, in.nonMembers, tenure.Event(tenure.Tick{}))
 		return
 	}
-	enqueue(in, sender, struct{}{})
-	enqueue(in, in.members, queuedEvent{message, sender})
+	if enqueue(in, sender, struct{}{}) { // or the loop would wait for ever to free a slot that was never taken
+		enqueue(in, in.members, queuedEvent{message, sender})
+	}
 }
 
-func enqueue[T any](in *inbox, queue chan<- T, item T) {
+// enqueue may drop the item once the inbox is closed, and then reports false.
+func enqueue[T any](in *inbox, queue chan<- T, item T) bool {
 	select {
 	case queue <- item:
+		return true
 	case <-in.closed:
+		return false
 	}
 }
 

@@ -110,3 +110,15 @@ func TestPeersAreHeardOnlyOnceTheNodeRuns(t *testing.T) {
 		}
 	})
 }
+
+// The loop is still taking events while its node stops.
+func TestAMessageThatComesAsTheInboxClosesNeverHangsTheLoop(t *testing.T) {
+	synctest.Test(t, func(*testing.T) {
+		in := newInbox()
+		in.close()
+		for range 200 {
+			in.postMessage(tenure.Received{}, make(slots, slotsPerMember))
+			in.urgent()
+		}
+	})
+}
