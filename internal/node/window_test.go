@@ -1,6 +1,7 @@
 package node
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -28,6 +29,43 @@ func TestVotesShareSyncsSoThatSlowDisksKeepUpWithQuickBlocks(t *testing.T) {
 		height, began := c.gateway.Chain().Tip().Height, time.Now()
 		c.until("more blocks are signed", func() bool { return c.gateway.Chain().Tip().Height >= height+blocks })
 		require.Less(t, time.Since(began)/blocks, interval*3/2)
+	})
+}
+
+// The signer is always saving its votes. What is proposed during one save must be held during the next, or its pledge loses a sync.
+func TestWorkOnABlockDoesNotWaitForASaveOfVotes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const sync, saves, unshared = 300 * time.Millisecond, 30, 4
+		c := newClusterWith(t, func(g *ledger.Genesis) { g.BlockIntervalMillis = 100 }, 1, 1)
+		c.signers[1].config.FS = withSlowSyncs(c.signers[1].config.FS, sync/4)
+		highestHeld := func(h *host) uint64 {
+			for height := h.Chain().Tip().Height; ; height++ {
+				if _, isHeld := h.Chain().LikelyParent(height + 2); !isHeld {
+					return height
+				}
+			}
+		}
+		var isSlow atomic.Bool
+		var proposed uint64
+		lags, signer := make(chan bool, saves), c.signers[0]
+		signer.config.FS = errorfs.Wrap(signer.config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, "journal") && isSlow.Load() && len(lags) < cap(lags) {
+				time.Sleep(sync / 2)
+				lags <- highestHeld(signer) < proposed
+				proposed = highestHeld(c.producer)
+				time.Sleep(sync / 2)
+			}
+			return nil
+		}))
+		c.start()
+		c.awaitBlocks(10)
+		isSlow.Store(true)
+		c.until("the saves are done", func() bool { return len(lags) == cap(lags) })
+		isSlow.Store(false)
+		for save := range cap(lags) {
+			require.False(t, <-lags && save >= unshared, "at save %d", save)
+		}
 	})
 }
 

@@ -25,21 +25,26 @@ const markSuffix = ".unsynced"
 // appendMarked appends to the segment that is open for writing.
 func (l *Log) appendMarked(records []LogRecord) error {
 	if l.writing.number >= l.highest {
-		return l.writing.append(l.file, records, &l.buffer, l.sync)
+		return l.writing.append(l.file, records, &l.buffer, l.syncer())
 	}
-	path := l.writing.path + markSuffix
-	mark, err := l.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err := l.mark(l.writing); err != nil {
+		return err
+	}
+	if err := l.writing.append(l.file, records, &l.buffer, l.syncer()); err != nil {
+		return err
+	}
+	return l.unmark(l.writing)
+}
+
+func (l *Log) mark(s *segment) error {
+	mark, err := l.fs.Create(s.path+markSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err := mark.Close(); err != nil {
-		return err
-	}
-	if err := l.writing.append(l.file, records, &l.buffer, l.sync); err != nil {
-		return err
-	}
-	return l.fs.Remove(path)
+	return mark.Close()
 }
+
+func (l *Log) unmark(s *segment) error { return l.fs.Remove(s.path + markSuffix) }
 
 // saveUnsynced writes again each segment whose sync may have failed.
 func (l *Log) saveUnsynced(numbers []uint64) error {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyport/quillway/internal/sys/durable"
 )
 
@@ -49,7 +51,13 @@ func (l *Log) writeQueued() {
 	}
 }
 
-func (l *Log) append(records []LogRecord) error {
+// SyncFilesTogether has a write that spans files sync them side by side, so that it takes the time of one sync. A power loss in
+// the middle of one may then keep the records of a later file alone. Call it before the first write.
+func (l *Log) SyncFilesTogether() { l.together = true }
+
+func (l *Log) append(records []LogRecord) (err error) {
+	var earlier errgroup.Group
+	defer func() { err = errors.Join(err, earlier.Wait()) }()
 	l.recyclePages()
 	slices.SortStableFunc(records, func(a, b LogRecord) int { // so that each file is synced once
 		return cmp.Compare(a.Height/l.heightsPerSegment, b.Height/l.heightsPerSegment)
@@ -62,7 +70,12 @@ func (l *Log) append(records []LogRecord) error {
 		if err := l.writeTo(number); err != nil {
 			return err
 		}
-		if err := l.appendMarked(records[:n]); err != nil {
+		if l.together && n < len(records) {
+			err = l.leaveAppending(&earlier, records[:n])
+		} else {
+			err = l.appendMarked(records[:n])
+		}
+		if err != nil {
 			return err
 		}
 		records = records[n:]
@@ -70,14 +83,40 @@ func (l *Log) append(records []LogRecord) error {
 	return nil
 }
 
-// sync saves the file that is open for writing. If its name may not be saved yet, it syncs the folder meanwhile, so that a new
-// file keeps a vote waiting no longer than an old one.
-func (l *Log) sync() error {
-	if slices.Contains(l.named, l.writing.number) {
-		return l.file.SyncData()
+// leaveAppending hands the segment that is open for writing to a goroutine, which appends to it and closes it.
+func (l *Log) leaveAppending(group *errgroup.Group, records []LogRecord) error {
+	s, file, sync := l.writing, l.file, l.syncer()
+	if err := l.mark(s); err != nil { // before any later file exists
+		return err
 	}
-	folder := make(chan error, 1)
-	go func() { folder <- durable.SyncDir(l.fs, l.dir) }()
+	l.writing, l.file = nil, nil
+	l.mu.Lock()
+	l.left = append(l.left, s)
+	l.mu.Unlock()
+	group.Go(func() error {
+		err := errors.Join(s.append(file, records, new([]byte), sync), file.Close())
+		if err != nil {
+			return err // it stays in left, so that no scan shows what may not be saved
+		}
+		l.mu.Lock()
+		l.left = slices.DeleteFunc(l.left, func(other *segment) bool { return other == s })
+		l.mu.Unlock()
+		return l.unmark(s)
+	})
+	return nil
+}
+
+// syncer returns what saves the file that is open for writing. If its name may not be saved yet, that syncs the folder meanwhile,
+// so that a new file keeps a vote waiting no longer than an old one.
+func (l *Log) syncer() func() error {
+	file := l.file
+	if slices.Contains(l.named, l.writing.number) {
+		return file.SyncData
+	}
 	l.named = append(l.named[max(len(l.named)+1-mostNamed, 0):], l.writing.number) // a failure ends all writing
-	return errors.Join(l.file.SyncData(), <-folder)
+	return func() error {
+		folder := make(chan error, 1)
+		go func() { folder <- durable.SyncDir(l.fs, l.dir) }()
+		return errors.Join(file.SyncData(), <-folder)
+	}
 }

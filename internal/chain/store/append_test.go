@@ -70,3 +70,46 @@ func TestAWriteWaitsForNoSyncOfOldFilesThatAreBeingDropped(t *testing.T) {
 		require.EqualValues(t, 3, first)
 	})
 }
+
+func TestFilesThatAreSyncedTogetherTakeOneSyncsTimeAndShowNothingEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		l, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})), dir, 8)
+		require.NoError(t, err)
+		l.SyncFilesTogether()
+		records := []LogRecord{record(7, 100), record(8, 100), record(16, 100), record(6, 100)}
+		began, saved := time.Now(), make(chan error, 1)
+		l.Begin(records, func(err error) { saved <- err })
+		synctest.Wait()
+		for number := range uint64(2 * cachedSegments) { // which turns the cache over
+			require.False(t, has(t, l, record(8*(number+3), 100)))
+		}
+		for _, r := range records {
+			assert.False(t, has(t, l, r), "record %d is shown before it is saved", r.Height)
+		}
+		require.NoError(t, <-saved)
+		require.Equal(t, time.Second, time.Since(began))
+		left := open(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+		for _, r := range records {
+			require.True(t, has(t, l, r) && has(t, left, r), r.Height)
+		}
+	})
+}
+
+// The later file's sync succeeds, so the one that failed is no longer the last.
+func TestAnEarlierFileWhoseSyncFailedBesideALaterOneIsSavedBeforeARestartShowsIt(t *testing.T) {
+	disk, unsaved := &forgetfulDisk{FS: vfs.NewMem(), forgot: map[int64]bool{}, failing: true}, record(7, 9000)
+	l := open(t, disk)
+	l.SyncFilesTogether()
+	require.Error(t, l.Append(unsaved, record(8, 100)))
+	require.False(t, has(t, l, unsaved))
+	require.NotEmpty(t, disk.forgot)
+	disk.failing = false
+	require.True(t, has(t, open(t, disk), unsaved))
+	require.Empty(t, disk.forgot, "it was not written again")
+}

@@ -64,6 +64,7 @@ type Log struct {
 	fs                vfs.FS
 	dir               string
 	heightsPerSegment uint64
+	together          bool // see SyncFilesTogether
 
 	dropMu  wait.Mutex // taken before writeMu, so that old segments go one at a time
 	writeMu wait.Mutex // taken before mu
@@ -77,6 +78,7 @@ type Log struct {
 	mu     sync.Mutex
 	queued *group     // what waits for the write that is under way
 	pinned *segment   // the same as writing, for readers
+	left   []*segment // like pinned, those that a write has passed and is still syncing
 	cache  []*segment // most recently used last
 
 	originals []original // under mu; each segment's newest first
@@ -104,7 +106,7 @@ func Open(fsys vfs.FS, dir string, heightsPerSegment uint64) (*Log, error) {
 		if err := l.writeTo(numbers[len(numbers)-1]); err != nil {
 			return nil, err
 		}
-		if err := l.sync(); err != nil {
+		if err := l.syncer()(); err != nil {
 			return nil, errors.Join(err, l.Close())
 		}
 	}
@@ -444,8 +446,12 @@ func (l *Log) segmentLocked(number uint64) *segment {
 	if l.pinned != nil && l.pinned.number == number {
 		return l.pinned
 	}
+	isWanted := func(s *segment) bool { return s.number == number }
+	if i := slices.IndexFunc(l.left, isWanted); i >= 0 {
+		return l.left[i]
+	}
 	var s *segment
-	if i := slices.IndexFunc(l.cache, func(s *segment) bool { return s.number == number }); i >= 0 {
+	if i := slices.IndexFunc(l.cache, isWanted); i >= 0 {
 		s = l.cache[i]
 		l.cache = slices.Delete(l.cache, i, i+1)
 	} else {

@@ -58,6 +58,7 @@ type Log struct {
 	chain   Chain
 	records *store.Log
 	top     atomic.Uint64
+	saved   atomic.Uint64 // as top, but by this process's writes, since a power loss may have left a hole below top
 	trimmed atomic.Uint64 // the file of the tip when Save last dropped old ones
 	oldest  atomic.Uint64 // see Oldest; 0 until it is looked up again
 	begun   sync.WaitGroup
@@ -113,6 +114,7 @@ func Open(disk vfs.FS, votesDir string, chain Chain) (_ *Log, err error) {
 	if l.records, err = store.Open(disk, l.dir, blocksPerFile); err != nil {
 		return nil, err
 	}
+	l.records.SyncFilesTogether() // what a power loss leaves out is among the newest, which the first write gives again
 	if l.end, err = l.records.Top(); err != nil {
 		return nil, errors.Join(err, l.records.Close())
 	}
@@ -167,7 +169,7 @@ func (l *Log) Keep(branch []*ledger.Block) error {
 	for _, block := range branch {
 		writes = append(writes, l.copies[block.Hash()].write)
 	}
-	if l.top.Load() < needed {
+	if l.saved.Load() < needed {
 		writes = append(writes, l.writeOfHead(needed))
 	}
 	l.mu.Unlock()
@@ -254,7 +256,8 @@ func (l *Log) give(unsigned []*ledger.Block, parts uint64) error {
 	w := &write{given: tip.Height, done: make(chan struct{})}
 	l.records.Begin(records, func(err error) {
 		if w.err = err; err == nil && len(heads) > 0 {
-			l.top.Store(max(l.top.Load(), heads[len(heads)-1].Height))
+			l.saved.Store(max(l.saved.Load(), heads[len(heads)-1].Height))
+			l.top.Store(max(l.top.Load(), l.saved.Load()))
 		}
 		close(w.done)
 	})

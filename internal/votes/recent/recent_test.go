@@ -2,10 +2,12 @@ package recent
 
 import (
 	"cmp"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -203,6 +205,52 @@ func TestABlockAndItsCertificateCostOneSyncAndALockNone(t *testing.T) {
 			}
 		}
 		require.EqualValues(t, 100, syncs.Load())
+	})
+}
+
+func withSlowSyncs(disk vfs.FS) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			time.Sleep(time.Second)
+		}
+		return nil
+	}))
+}
+
+func TestALockWhoseBranchSpansTwoFilesWaitsForOneSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &fakeChain{isQuick: true, height: blocksPerFile - 3}
+		l, err := Open(withSlowSyncs(vfs.NewMem()), "votes", c)
+		require.NoError(t, err)
+		began := time.Now()
+		require.NoError(t, l.Keep(c.branchTo(blocksPerFile+2)))
+		require.Equal(t, time.Second, time.Since(began))
+	})
+}
+
+// The power failed in a write that spanned two files, and only the later was saved. The chain lost those blocks too.
+func TestALockWaitsForCertificatesThatAPowerLossLeftOutBelowTheTop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, c := vfs.NewCrashableMem(), &fakeChain{isQuick: true}
+		l, err := Open(disk, "votes", c)
+		require.NoError(t, err)
+		c.growTo(t, l, blocksPerFile+2)
+		require.NoError(t, errors.Join(l.Close(), disk.Remove("votes/recent/000000000000.log")))
+
+		c.height = 0
+		l, err = Open(withSlowSyncs(disk), "votes", c)
+		require.NoError(t, err)
+		branch := c.branchTo(ledger.MaxWindow + 2)
+		for _, block := range branch {
+			l.Begin(block)
+		}
+		l.begun.Wait()
+		require.NoError(t, l.records.Append())
+		c.height = 2
+		require.NoError(t, l.Keep(branch[2:]))
+		left, err := Open(disk.CrashClone(vfs.CrashCloneCfg{}), "votes", c)
+		require.NoError(t, err)
+		require.True(t, c.isIn(left, 1) && c.isIn(left, 2))
 	})
 }
 
