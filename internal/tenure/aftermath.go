@@ -71,7 +71,7 @@ func (pm *pacemaker) sinceOutage() time.Duration { return pm.now.Sub(pm.outage.e
 // isAftermath reports whether a gateway's waits are put down to the last outage. Light blocks have no backlog to clear.
 func (pm *pacemaker) isAftermath(e Waited) bool {
 	left, wait := pm.leftOf(pm.outage.backlog), max(e.Longest-e.Spare, min(e.Longest, pm.sinceOutage()))
-	return left > 0 && pm.tipIsBusy() && wait <= left+pm.complaintLimit()+pm.votesAllowed()
+	return left > 0 && pm.tipIsBusy() && !pm.hasHeldTooLong(wait) && wait <= left+pm.complaintLimit()+pm.votesAllowed()
 }
 
 // mayBeDraining is for a node that cannot see the gateways' waits.

@@ -115,3 +115,17 @@ func TestABacklogWithinThePromiseGetsTheCeilingOfItsOwnAge(t *testing.T) {
 	require.Greater(t, kept(foundWait), tenure.DefaultTiming.Drain)
 	require.Less(t, kept(time.Second), time.Second+loneLimit+quickInterval)
 }
+
+func TestNoOutageExcusesACensorForTheLongestSlack(t *testing.T) {
+	censored := func(since time.Duration) tenure.Waited { return tenure.Waited{Longest: since} }
+	for _, longer := range []time.Duration{0, 2 * time.Minute} {
+		o := newQuickGateway(t)
+		o.passes(longer)
+		o.suffersOutage(true, heavyRate)
+		require.InDelta(t, longestHold, o.complainsAfter(heavyRate, censored), float64(2*quickInterval), longer)
+
+		o.handOff()
+		drained := func(since time.Duration) time.Duration { return max(longestHold-since, 0) }
+		require.Equal(t, forGood, o.bears(heavyRate, drained), "the successor was blamed for the same backlog")
+	}
+}

@@ -46,9 +46,10 @@ func (pm *pacemaker) lags() bool {
 
 // resignsAtOnce reports whether this producer would let its first proposal's deadline pass, so that it does better to resign. If
 // the ring soon comes back to it, the others have done no better. They may all be hostile, so it then leads as well as it can.
+// So it does where the job would go straight back to a producer that gateways complain of.
 func (pm *pacemaker) resignsAtOnce() bool {
 	starved := pm.tip.Window() > 1 && pm.lags() && pm.latelyPaused() > pm.timing.Slack/8
-	if !starved || !pm.hasStandby() || pm.lapFailed() || pm.now.Sub(pm.lag.resignedAt) < pm.timing.Memory {
+	if !starved || !pm.hasStandby() || pm.watch.isLastHope || pm.lapFailed() || pm.now.Sub(pm.lag.resignedAt) < pm.timing.Memory {
 		return false
 	}
 	pm.lag.resignedAt = pm.now

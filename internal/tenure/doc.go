@@ -28,7 +28,7 @@ package tenure
 //     place of an answer.
 //   - hush. From, to: signer, teller. Layout: `0x7c | turn`. For 2 s of that turn, the teller sends it no pledge or lock
 //     certificate, unless the turn is failing.
-//   - probe. From, to: signer or listed gateway, signers; signer, a winner. Layout: `0x6f | serial:u32 | reply:flag`. Only with a window.
+//   - probe. From, to: signer or listed gateway, signers; signer, a winner or the next in the ring. Layout: `0x6f | serial:u32 | reply:flag`. Only with a window.
 //   - clock. From, to: signer, signers and producers. Layout: `0x5c | time_ms:u64 | reply:flag`.
 //
 //	status = tip:anchor | mandate? | pledged:proof? | decided:proof? | offer? | refusing:flag | reply:flag

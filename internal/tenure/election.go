@@ -15,6 +15,8 @@ type elections struct {
 	wonAt      time.Time // when the base tip came
 	answeredAt time.Time // when its winner last said that it could lead
 
+	successorAnsweredAt time.Time // when the next in the ring did: see forfeit.go
+
 	due  *BaseMoved // the base tip, as it was when this rung last allowed an election
 	rung uint32     // of due
 }
@@ -69,7 +71,7 @@ func (m *Machine) moveBase(base *BaseMoved) {
 	m.probeWinner()
 }
 
-// probeWinner asks whether a winner could lead. With a window, signers wait until it says so: to elect one that is dead, mute or
+// probeWinner asks whether a winner could lead. With a window, signers wait for its word: to elect one that is dead, mute or
 // restarting would stop a producer that works, and leave a gap that is many blocks long.
 func (m *Machine) probeWinner() {
 	if m.votes() && m.tip.Window() > 1 && m.elects(m.base) {
@@ -111,8 +113,13 @@ func (m *Machine) askForElection() {
 	if !m.inForce() || m.pacemaker.ringIsLost() {
 		e.due, e.rung = m.base, m.rung()
 	}
-	if e.rung == m.rung() && m.elects(e.due) && !m.awaitsWinner() {
-		m.sayReady(&m.election, e.due.Turn.OnRung(e.rung), m.rankingOf(e.due), ledger.CauseNone)
+	switch {
+	case e.rung == m.rung() && m.elects(e.due) && !m.awaitsWinner():
+		m.sayReady(&m.election, e.due.Turn.OnRung(e.rung), m.rankingOf(e.due), ledger.CauseElected)
+	case m.winnerForfeits() && m.pacemaker.wantsHandOff() == ledger.CauseNone && m.pacemaker.allowsElection(m.timing.Slack/2):
+		m.askForHandOff(&m.election, ledger.CauseElected)
+	case m.election.ready != nil && !m.election.ready.Turn.Elected():
+		m.election = request{}
 	}
 }
 

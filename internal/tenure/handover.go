@@ -16,7 +16,7 @@ import (
 //
 // Invariant: none of this bears on safety, and no producer holds a mandate back for over half of the slack.
 
-// A handOver is the mandate of an election, or after a producer that is leaving, that this producer is holding back.
+// A handOver is the mandate of an election, or of a hand-off for which the producer is not to blame, that this producer is holding back.
 type handOver struct {
 	mandate *ledger.Mandate
 	until   time.Time
@@ -56,7 +56,7 @@ func (m *Machine) canHandOver(next *ledger.Mandate) bool {
 		return next.Turn.Rung() == m.mandate.Turn.Rung() && (m.pacemaker.cause() == ledger.CauseNone || m.isBeingHandedOn())
 	}
 	successor, _ := m.nextHandOff()
-	return !next.Turn.After(successor) && m.isBeingHandedOn()
+	return !next.Turn.After(successor) && (m.isBeingHandedOn() || IsForfeit(next) && m.blocksFlow())
 }
 
 func (m *Machine) isHeldBack(turn ledger.Turn) bool {

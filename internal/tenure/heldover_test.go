@@ -15,6 +15,9 @@ const (
 	lightRate = heavyRate / 8
 	foundWait = 20 * time.Second
 	forGood   = 5 * time.Minute
+
+	longestSlack = 8 * ledger.DefaultSlack
+	longestHold  = 7 * ledger.DefaultSlack
 )
 
 // bears has the acting producer's blocks carry so many transfers a second, and returns how long it is until the gateway complains.
@@ -57,7 +60,7 @@ func TestASuccessorAddsNoMoreThanTheLongerLimitToABacklog(t *testing.T) {
 }
 
 func TestASuccessorCannotKeepTheJobByWorkingABacklogOffSlowly(t *testing.T) {
-	for rate, most := range map[uint32]time.Duration{heavyRate: 4 * tenure.DefaultTiming.Drain, lightRate: tenure.DefaultTiming.Drain} {
+	for rate, most := range map[uint32]time.Duration{heavyRate: longestSlack, lightRate: tenure.DefaultTiming.Drain} {
 		o := newQuickGateway(t)
 		o.findsBacklog()
 		require.LessOrEqual(t, o.bears(rate, changing(-0.25)), most)
@@ -74,9 +77,37 @@ func TestAnOverloadCostsOneLapAndThenFewHandOffs(t *testing.T) {
 	o.findsBacklog()
 	require.InDelta(t, 3*tenure.WaitLimit(o.config.Tip), o.bears(heavyRate, changing(1)), float64(2*quickInterval))
 	o.findsBacklog()
-	kept := o.bears(heavyRate, changing(0))
-	require.Greater(t, kept, 4*tenure.DefaultTiming.Drain)
-	require.Less(t, kept, 6*tenure.DefaultTiming.Drain, "it keeps the job for good")
+	require.InDelta(t, longestHold, o.bears(heavyRate, changing(0)), float64(quickInterval), "it keeps the job for good")
+}
+
+func TestHoweverShortItsWaitsAnOverloadMovesTheJobInTheLongestSlack(t *testing.T) {
+	for _, wait := range []time.Duration{loneLimit + time.Second, 3 * waitLimit, longestHold - time.Second} {
+		o := newQuickGateway(t)
+		for lap := range 3 * len(standing) {
+			o.complainsOf(wait)
+			o.handOff()
+			kept := o.bears(heavyRate, func(time.Duration) time.Duration { return wait })
+			require.LessOrEqual(t, kept, longestSlack+quickInterval, wait)
+			require.True(t, lap < len(standing) || kept >= longestHold, "an honest producer was deposed after %v", kept)
+		}
+	}
+}
+
+// The censor fills its blocks, and works off whatever it found. It leaves one payment out.
+func TestNoBacklogExcusesACensorForTheLongestSlack(t *testing.T) {
+	for _, found := range []time.Duration{0, 3 * waitLimit, foundWait, 2 * time.Minute} {
+		for handOffs := 1; handOffs <= len(standing)+1; handOffs++ {
+			for _, comesAfter := range []time.Duration{0, longestHold / 2} {
+				o := newQuickGateway(t)
+				for range handOffs {
+					o.complainsOf(found)
+					o.handOff()
+				}
+				kept := o.bears(heavyRate, func(since time.Duration) time.Duration { return max(found-4*since, since-comesAfter, 0) })
+				require.LessOrEqual(t, kept-comesAfter, longestHold+quickInterval, "%v after %d hand-offs", found, handOffs)
+			}
+		}
+	}
 }
 
 func TestAHostileProducerCannotFeignAnOverloadThatAnHonestOneHasCleared(t *testing.T) {

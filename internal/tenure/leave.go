@@ -55,10 +55,13 @@ func (m *Machine) continueLeaving() {
 // isBeingHandedOn reports whether the acting producer is leaving. A hostile one gains nothing by saying that it is:
 // a mandate is held back only while its blocks come on time, and no gateway complains.
 func (m *Machine) isBeingHandedOn() bool {
+	return (m.handsOn() || m.pacemaker.hasResigned()) && m.blocksFlow()
+}
+
+func (m *Machine) blocksFlow() bool {
 	pm, patience := &m.pacemaker, m.timing.Slack/4
 	last := m.window.highest(func(b *block) bool { return b.proposal != nil })
-	return (m.handsOn() || pm.hasResigned()) && last != nil &&
-		m.now.Sub(last.seenAt) < m.tip.BlockInterval()+2*patience && pm.overdue() < patience && pm.complainers() == 0
+	return last != nil && m.now.Sub(last.seenAt) < m.tip.BlockInterval()+2*patience && pm.overdue() < patience && pm.complainers() == 0
 }
 
 // hasLeft is true at once if no block could be signed anyway, as when a whole network is stopped.

@@ -201,6 +201,9 @@ func (pm *pacemaker) lacksHead() bool { return pm.watch.missesHead }
 
 func (pm *pacemaker) hasFault() bool { return pm.watch.fault != ledger.CauseNone }
 
+// isLastHope reports whether a failure would give the job straight back to a producer that gateways complain of.
+func (pm *pacemaker) isLastHope() bool { return pm.watch.isLastHope }
+
 func (pm *pacemaker) hasResigned() bool { return pm.watch.resigned }
 
 func (pm *pacemaker) awaitsFirstProposal() bool { return pm.watch.awaitsFirst }
@@ -209,6 +212,9 @@ func (pm *pacemaker) switchIsDue() bool { return !pm.approvedAt.IsZero() }
 
 // signedAt is when the node saw the tip signed, or caught up.
 func (pm *pacemaker) signedAt() time.Time { return pm.watch.signedAt }
+
+// climbedSince reports whether the rung began after some time.
+func (pm *pacemaker) climbedSince(since time.Time) bool { return pm.watch.climbedAt.After(since) }
 
 // allowsElection reports whether the rung has made a block, gateways have had so long to complain of that, and the backlog that
 // it inherited has gone.

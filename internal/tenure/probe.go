@@ -40,6 +40,8 @@ func (p *Probe) receive(m *Machine, from ledger.Key) {
 		m.pacemaker.answered(from, p.Serial)
 	case m.base != nil && from == m.rankingOf(m.base).At(0).Key:
 		m.elections.answeredAt = m.now
+	case m.inForce() && from == m.successor():
+		m.elections.successorAnsweredAt = m.now
 	}
 }
 
