@@ -14,7 +14,7 @@ An answer is made of the vote journal and the last head, which take milliseconds
 | Keep the node's links, and hand them over when it has opened | Not built. Peers choose tellers and deal stripes among those who are linked, so every ordinary restart would be a mute signer for seconds. |
 | **A small answerer on links of its own, which end before the node makes its real ones** | **Built.** To its peers it is a signer that started, answered and crashed. So no frame changes, and the last release takes its answers. |
 
-It begins after a second of opening, dials nobody, and ends a link once the peer has asked nothing for 0.6 s. Gateways and producers have none: a gateway's answer needs its bucket too, and nobody waits over 5 s for a producer.
+It begins after a second of opening, dials nobody, and ends a link once the peer has asked nothing for 0.6 s. Producers have none, since nobody waits over 5 s for one. [Gateways got theirs later](bugs/cold-start-waited-for-a-gateway.md).
 
 **Why the guard is no weaker.** The answer comes from a new `tenure.Machine`, given the same journal and the disk's last head. The answerer can save nothing, so it stays silent wherever a real start would have doubted its disk, and the signer is then missing, as before:
 

@@ -58,6 +58,7 @@ func newKept(t *testing.T, amend ...func(*ledger.Genesis)) *keptCluster {
 		h := &host{cluster: c.cluster, stop: func() {}, config: c.gateway.config}
 		h.config.Key = ledgertest.Key(name)
 		h.config.Connect = func(handler peer.Handler) (peer.Network, error) { return c.plug(h.key(), handler), nil }
+		h.config.ConnectEarly = h.config.Connect
 		t.Cleanup(func() { h.stop() })
 		c.keepers = append(c.keepers, h)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/internal/tenure"
@@ -30,19 +31,23 @@ const (
 	stopWaitingWithin = 5 * time.Second
 )
 
+// answersForBucket reports whether the node has one that outlasts its data.
+func (c *Config) answersForBucket() bool { return c.Archive != nil && !c.Archive.InData }
+
 // ownBucket returns tenure.Config's Bucket.
 func (n *Node) ownBucket() func() tenure.Bucket {
-	if n.archive == nil || n.config.Archive.InData {
+	if !n.config.answersForBucket() {
 		return nil
 	}
-	return func() tenure.Bucket {
-		backup, identity := n.archive.Backup(), n.archive.Identity()
-		if backup.IsListed() && identity.IsRead {
-			newest, _ := backup.Newest()
-			return tenure.Bucket{Newest: newest, Reached: backup.Reached(), Stopped: backup.TailHasStopped(), Outside: identity.IsOutside, Name: identity.Name}
-		}
+	return func() tenure.Bucket { return describeBucket(n.archive.Backup(), n.archive.Identity()) }
+}
+
+func describeBucket(backup *archive.Backup, identity archive.Identity) tenure.Bucket {
+	if !backup.IsListed() || !identity.IsRead {
 		return tenure.Bucket{Unread: true, Name: identity.Name}
 	}
+	newest, _ := backup.Newest()
+	return tenure.Bucket{Newest: newest, Reached: backup.Reached(), Stopped: backup.TailHasStopped(), Outside: identity.IsOutside, Name: identity.Name}
 }
 
 // Awaited returns the signers and listed gateways without which this node will not finish its cold start.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/wait"
@@ -14,8 +16,9 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// A signer that is slow to open answers queries meanwhile: see tenure.Opening. It does so on links of their own, which end before
-// the node makes its real ones. It dials nobody, since whoever has opened dials every signer.
+// A signer or listed gateway that is slow to open answers queries meanwhile: see tenure.Opening. It does so on links of their own,
+// which end before the node makes its real ones. A signer dials nobody, since whoever has opened dials every signer. A gateway dials
+// the signers, which would dial it only after some time.
 const (
 	// answerAfter is when it begins. A quicker start would gain less than its links cost.
 	answerAfter = time.Second
@@ -27,26 +30,39 @@ const (
 	answerAgain = time.Second
 )
 
-// answerWhileOpening returns once ctx has ended, and the links with it. Whatever goes wrong, peers only wait as for a signer that is down.
+// answerWhileOpening returns once ctx has ended, and the links with it. Whatever goes wrong, peers only wait as for a node that is down.
 func (n *Node) answerWhileOpening(ctx context.Context, preview func() *chain.Chain) {
 	c := n.config
-	if c.Role != Signer || c.ConnectEarly == nil || !wait.For(ctx, answerAfter) {
+	if c.Role == Producer || c.ConnectEarly == nil || !wait.For(ctx, answerAfter) {
 		return
 	}
 	heads := preview()
-	if heads == nil || ctx.Err() != nil {
+	if heads == nil || ctx.Err() != nil || c.Role == Gateway && !heads.Tip().Settings.Gateways.Has(n.self) {
 		return
 	}
 	config := tenure.Config{
-		Self: n.self, Role: Signer, Timing: tenure.DefaultTiming, Tip: heads.Tip(), Record: n.votes.record, Crypto: c.crypto(),
+		Self: n.self, Role: c.Role, Timing: tenure.DefaultTiming, Tip: heads.Tip(), Record: n.votes.record, Crypto: c.crypto(),
 		SwitchBlock: testimony.Read(c.FS, c.testimonyPath(), heads).SwitchBlock,
 	}
+	var glancing sync.WaitGroup
+	defer glancing.Wait()
+	if c.answersForBucket() {
+		var seen atomic.Pointer[tenure.Bucket]
+		seen.Store(&tenure.Bucket{Unread: true})
+		config.Bucket = func() tenure.Bucket { return *seen.Load() }
+		glancing.Go(func() { keepGlancing(ctx, archive.NewGlance(*c.Archive, c.Genesis), seen.Store) })
+	}
 	var recalled []tenure.Recalled
-	if e, found := recallIn(heads, n.self, 0, config.Tip.Height); found {
+	dialled := map[ledger.Key]string{}
+	if c.Role == Gateway {
+		for _, signer := range config.Tip.Signers.Signers {
+			dialled[signer.Key] = signer.Address
+		}
+	} else if e, found := recallIn(heads, n.self, 0, config.Tip.Height); found {
 		recalled = append(recalled, e)
 	}
 	o := &opener{rules: tenure.NewOpening(time.Now(), config, recalled...), members: map[ledger.Key]bool{}, linked: map[ledger.Key]*asker{}}
-	network, err := o.listen(c.ConnectEarly)
+	network, err := o.listen(c.ConnectEarly, dialled)
 	if err != nil {
 		return // and so will openNetwork, which says why
 	}
@@ -59,7 +75,18 @@ func (n *Node) answerWhileOpening(ctx context.Context, preview func() *chain.Cha
 	}
 }
 
-// An opener is a signer that is still opening, as its network sees it.
+// keepGlancing reads the bucket again and again, since other gateways may be writing to it.
+func keepGlancing(ctx context.Context, glance *archive.Glance, tell func(*tenure.Bucket)) {
+	for more := true; more; more = wait.For(ctx, answerAgain) {
+		if backup, identity, err := glance.Take(ctx); err == nil {
+			tell(new(describeBucket(backup, identity)))
+		} else {
+			tell(&tenure.Bucket{Unread: true})
+		}
+	}
+}
+
+// An opener is a node that is still opening, as its network sees it.
 type opener struct {
 	mu      sync.Mutex
 	network peer.Network
@@ -70,12 +97,12 @@ type opener struct {
 
 type asker struct{ askedAt, answeredAt time.Time }
 
-func (o *opener) listen(connect func(peer.Handler) (peer.Network, error)) (_ peer.Network, err error) {
+func (o *opener) listen(connect func(peer.Handler) (peer.Network, error), dialled map[ledger.Key]string) (_ peer.Network, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	var members []peer.Member
 	for _, key := range o.rules.Askers() {
-		members, o.members[key] = append(members, peer.Member{Key: key}), true
+		members, o.members[key] = append(members, peer.Member{Key: key, Address: dialled[key]}), true
 	}
 	if o.network, err = connect(o); err == nil {
 		o.network.Want(members)
@@ -129,7 +156,7 @@ func (o *opener) Receive(from ledger.Key, frame []byte) {
 		}
 		a.answeredAt = a.askedAt
 	}
-	if answer := o.rules.Receive(from, message); answer != nil {
+	for _, answer := range o.rules.Receive(from, message) {
 		o.network.Send(from, peer.Votes, tenure.Encode(answer))
 	}
 }

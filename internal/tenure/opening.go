@@ -12,6 +12,9 @@ import (
 // Invariant: to its peers this is a signer that started, answered and crashed. The answers are a new Machine's own. An Opening
 // can save nothing, so wherever that machine would have found its votes lost, it falls silent, and the signer is missing until it
 // has opened.
+//
+// A listed gateway answers in the same way, but only while it can speak for its bucket too. Peers wait for an unread bucket for a
+// limited time, and that must not begin before the gateway could catch up to what the bucket shows.
 type Opening struct {
 	machine *Machine
 	doubts  bool
@@ -26,9 +29,9 @@ func NewOpening(now time.Time, config Config, recalled ...Recalled) *Opening {
 	return &Opening{machine: m, doubts: m.record.Lost}
 }
 
-// Receive returns the answer to a message, or nil. A peer sends its status before its first query, and that may expose an old disk.
+// Receive returns the answer to a message, in each of its forms, or none. A peer sends its status before its first query, and that may expose an old disk.
 // No certificate is checked, since a forgery only makes the peers wait, as its sender could by not answering.
-func (o *Opening) Receive(from ledger.Key, message Message) Message {
+func (o *Opening) Receive(from ledger.Key, message Message) (answers []Message) {
 	m := o.machine
 	switch message := message.(type) {
 	case *Status:
@@ -36,14 +39,17 @@ func (o *Opening) Receive(from ledger.Key, message Message) Message {
 			o.doubts = o.doubts || proof != nil && m.showsLostVote(m.signers(), proof.Statement, proof.Certificate)
 		}
 	case *Query:
-		if !o.doubts {
-			m.out = Output{}
+		if m.out = (Output{}); !o.doubts {
 			m.onQuery(from, message)
-			send, _ := m.out.Effects[0].(Send)
-			return send.Message
+		}
+		for _, effect := range m.out.Effects {
+			send, _ := effect.(Send)
+			if answer, _ := send.Message.(*Answer); answer.Bucket != Unread {
+				answers = append(answers, answer)
+			}
 		}
 	}
-	return nil
+	return answers
 }
 
 // Askers lists the members that an Opening answers.

@@ -32,7 +32,7 @@ func (n *node) startSlowly(takes time.Duration) {
 func (n *node) answerWhileOpening(event tenure.Event) {
 	n.wakeAt = math.MaxInt64
 	if received, ok := event.(tenure.Received); ok {
-		if answer := n.opening.Receive(received.From, received.Message); answer != nil {
+		for _, answer := range n.opening.Receive(received.From, received.Message) {
 			n.send([]ledger.Key{received.From}, answer)
 		}
 	}
