@@ -134,6 +134,9 @@ func hasPast(o *order) bool { return o.Naming != once.Unnamed || o.isClear }
 
 // lags reports whether an order needs the book brought up to date before it is signed. The caller holds w.mu.
 func (a *admission) lags(o *order) bool {
+	if o == a.orders[0] && hasPast(o) && o.Clear.Nonce != a.account.Nonce && o == a.soleExact() {
+		return true
+	}
 	if o.Naming != once.Named { // a minted claim that has lapsed would be signed in vain, and a hole would then leave its ref in doubt
 		return o.Naming == once.Minted && a.account.Nonce != o.Clear.Nonce && a.account.Height > o.Clear.Height+uint64(a.settings.RefWindow().Blocks)
 	}
@@ -241,6 +244,7 @@ func (a *admission) accept(ctx context.Context, account Account, c *checked, rem
 		if opened = append(opened, o); o.payment != nil {
 			o.payment = &c.payments[i]
 			a.price(o, i, remembered)
+			a.tryExact(o)
 		}
 		if o.Naming == once.Unnamed && !o.isClear {
 			o.Clear, o.isClear = view.Account, true
@@ -302,6 +306,8 @@ func (a *admission) price(o *order, place int, remembered bool) {
 		}
 		if !t.IsRow() && (t.Since() > 0 || o.Clear.Nonce == t.SignedNonce()) { // the same bytes go again, unless they have lapsed
 			o.Signed, o.out, o.paying = &once.Draft{Since: t.Since(), Nonce: t.SignedNonce(), Fee: t.Fee()}, t, t
+		} else if p.holds() && p.Fee == 0 && !t.IsRow() { // what took its nonce may have opened the pocket
+			a.priceAsLaterHold(o)
 		}
 		a.join(o, p, "")
 	}

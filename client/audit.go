@@ -280,6 +280,7 @@ func (c Cursor) pass(movements []Movement) (kept []Movement, _ Cursor, _ error) 
 			c.Nonce++
 		}
 		c.Height, c.Index, c.Balance = m.next.Height, m.next.Index, c.Balance+m.In-m.Out-m.Fee
+		c.Block = ledger.Hash{} // which was that of the place before
 		m.Balance, m.next = c.Balance, c
 		kept = append(kept, m)
 	}

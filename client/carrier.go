@@ -331,6 +331,7 @@ func (c *carrier) whenDisputed(ctx context.Context, outcomes []*Outcome, codes [
 	if orders = c.unused(orders); len(orders) > 0 && c.tryRefresh(ctx, time.Now()) == nil {
 		c.collect(ctx) // which the book then need not read
 		c.followKeys(ctx, misKeyed)
+		c.findFirstHolds(ctx, orders)
 		c.followIfAsked(ctx, orders)
 	}
 	c.revise(outcomes)

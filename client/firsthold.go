@@ -41,7 +41,12 @@ func (a *admission) deferToFirstHolds(c *checked) {
 	}
 }
 
-// findFirstHolds learns which holds would now be their pockets' first, and so cost more.
+// priceAsLaterHold takes the pocket's reserves off the fee of a hold whose caller named none. The caller holds w.mu.
+func (w *Wallet) priceAsLaterHold(o *order) {
+	o.feeIfFirst, o.Fee = max(o.feeIfFirst, o.Fee), min(o.Fee, w.currency.HoldFee(false))
+}
+
+// findFirstHolds learns which holds would now be their pockets' first, and so cost more, and which no longer would.
 func (w *Wallet) findFirstHolds(ctx context.Context, orders []*order) {
 	byPocket := map[ledger.Key][]*order{}
 	w.mu.Lock()
@@ -61,6 +66,8 @@ func (w *Wallet) findFirstHolds(ctx context.Context, orders []*order) {
 		for _, o := range byPocket[address] {
 			if o.payment.isFirstHold = pocket.Deadline == 0 && w.claimFirstHold(o, address); o.payment.isFirstHold {
 				o.Fee = max(o.Fee, o.feeIfFirst)
+			} else if pocket.Deadline != 0 && o.payment.Fee == 0 {
+				w.priceAsLaterHold(o)
 			}
 		}
 	})

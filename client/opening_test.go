@@ -141,6 +141,7 @@ func TestACursorIsRefusedThoughTheBlocksThatReplacedItsOwnHaveBroughtAsMuch(t *t
 		r.Seal()
 		r.Seal(r.sign(0, ledger.Payment{To: shop, Amount: 200}))
 		_, cursor, _ := r.creditAll(r.connect(r.honest), shop, client.Cursor{}, "")
+		cursor = asStoredEarlier(cursor)
 		r.Seal(r.sign(1, ledger.Payment{To: shop, Amount: 1}))
 		amounts, _, err := r.creditAll(r.connect(r.omitting(cursor.Height), r.honest), shop, cursor, "")
 		require.Equal(r, []any{[]uint64{1}, nil}, []any{amounts, err}, "one gateway's word stops nothing")
@@ -196,4 +197,23 @@ func TestADevnetsOpeningBalanceIsReadFromItsGenesis(t *testing.T) {
 		r.Genesis.Opening.Dev = &ledger.DevOpening{Keyed: clienttest.Funded, Balance: clienttest.Opening}
 		require.True(r, must(r.connect(r.Gateway(noOpening)).Statement(r.minute(), shop, client.Period{})).Complete)
 	})
+}
+
+func TestALiarBesideADeadGatewayCannotSayThatBlocksWereReplaced(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.Seal()
+		r.Seal(r.sign(0, ledger.Payment{To: shop, Amount: 200}))
+		_, named, _ := r.creditAll(r.connect(r.honest), shop, client.Cursor{}, "")
+		r.Seal(r.sign(1, ledger.Payment{To: shop, Amount: 1}))
+		down := r.Gateway(always(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+		for _, cursor := range []client.Cursor{named, asStoredEarlier(named)} {
+			amounts, _, err := r.creditAll(r.connect(r.omitting(cursor.Height), down), shop, cursor, "")
+			require.Equal(r, []any{[]uint64{1}, nil}, []any{amounts, err})
+		}
+	})
+}
+
+func asStoredEarlier(cursor client.Cursor) client.Cursor {
+	cursor.Block = ledger.Hash{}
+	return cursor
 }

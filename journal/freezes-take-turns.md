@@ -18,4 +18,4 @@ Only the last was built and run.
 
 **Cost.** One more round trip before a freeze, and two requests for each earlier turn of that account. On four shared cores with 500 ms blocks, four lists of the same 5,000 accounts took 1.9, 3.0, 4.5 and 5.5 s.
 
-**What stays.** A transfer has one ref, so an order with a ref of the caller's can take no turn. It would need a second transfer and fee, or a rule that lets a freeze name the account's last one.
+**What stays.** A transfer has one ref, so an order with a ref of the caller's can take no turn. It would need a second transfer and fee, or a rule that lets a freeze name the account's last one. A lone unfreeze [has the exact nonce](exact-nonces-for-lone-orders.md) instead.

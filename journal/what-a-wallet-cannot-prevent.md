@@ -32,10 +32,4 @@ ledgered-7. A gateway that hears 60% of the weight cannot tell a stall from a ch
 
 ## Still open
 
-These have a cure, and it costs more than the bug. Each has a test that is expected to fail.
-
-| Bug | The cure | Its cost |
-|---|---|---|
-| Two machines each pay a new pocket's reserves (tills-1) | Sign each first hold for the exact nonce. | One new pocket in a block for each account, and none while the account is busy. A remittance service opens a pocket for each customer. |
-| A freeze or unfreeze with the caller's ref takes no turn (tills-11) | Sign it for the exact nonce. | The same, [as was found before](freezes-take-turns.md), and replicas give every order a ref. A short life does not help, since heights stand still in the outage that delays it. |
-| Replaced blocks bring a deposit of the same amount to the same place | Put the block's hash in the cursor. | A new field in three clients' cursors and in the replicas' tables, which every stored cursor lacks. It was not built. A gateway that is down no longer turns off the check that there is. |
+A new pocket's reserves (tills-1) and freezes with the caller's ref (tills-11) are [cured for orders that go by themselves](exact-nonces-for-lone-orders.md). For the rest, the cure costs more than the bug.

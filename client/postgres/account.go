@@ -59,6 +59,7 @@ type Account struct {
 	hasRefs atomic.Bool
 	// outdated has, by its text, the error of each plan that was found to lack a skip.
 	outdated sync.Map
+	hangs    hangs
 
 	mu       sync.Mutex
 	waiters  map[*waiter]bool
@@ -81,6 +82,7 @@ func Open(ctx context.Context, pool *pgxpool.Pool, c *client.Client, address led
 	)
 	chainID := c.Genesis().ChainID()
 	a := &Account{pool: pool, client: c, address: address, key: slices.Concat(chainID[:], address[:]), waiters: map[*waiter]bool{}, failedAt: map[string]time.Time{}}
+	a.hangs.byID = map[ledger.Hash]hang{}
 	a.hasRefs.Store(c.Genesis().Settings.Has(ledger.RefTransfers))
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -76,6 +76,10 @@ func (r *receiver) setAside(ctx context.Context, batch []*client.Receipt) error 
 	err := r.advance(ctx, func(ctx context.Context, tx pgx.Tx, at client.Cursor) (client.Cursor, error) {
 		passed := map[string]client.Cursor{}
 		for _, receipt := range after(at, batch) {
+			if err := r.account.hangs.resting(receipt.ID); err != nil {
+				failures, passed[receipt.ID.String()] = append(failures, &creditError{receipt: receipt, cause: err}), placeOf(receipt)
+				continue
+			}
 			if _, err := tx.Exec(ctx, "SAVEPOINT quillway_credit"); err != nil {
 				return at, err
 			}
@@ -123,7 +127,7 @@ func (r *receiver) retrySetAside(ctx context.Context) {
 
 func (r *receiver) retry(ctx context.Context, id string) error {
 	var hash ledger.Hash
-	if err := hash.UnmarshalText([]byte(id)); err != nil {
+	if err := hash.UnmarshalText([]byte(id)); err != nil || r.account.hangs.resting(hash) != nil {
 		return err
 	}
 	asking, cancel := context.WithTimeout(ctx, callTimeout)

@@ -21,7 +21,8 @@ type openOrders struct {
 	fresh map[string]int64 // their positions
 	aside map[string]asideOrder
 	turns []string // those that are set aside and not being tried, the next first
-	// claims are of the orders that the queue has held back, until the wallet has signed them. Or a later order could take their funds.
+	// claims are of the orders that wait for earlier ones or for the signer, until the wallet has signed them. Or a later order could
+	// take their funds.
 	claims map[string]claim
 }
 
@@ -82,6 +83,13 @@ func (o *openOrders) noteClaims(after int64, rows []placedOrder, areAll bool) {
 			o.claims[row.Ref] = claim{row.position, row.Amount}
 		}
 	}
+}
+
+// claimFor is for an open order that could not be signed yet.
+func (o *openOrders) claimFor(order Order) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.claims[order.Ref] = claim{cmp.Or(o.fresh[order.Ref], o.aside[order.Ref].position), order.Amount}
 }
 
 func (o *openOrders) dropClaims(orders []Order) {

@@ -42,7 +42,7 @@ var (
 // While it waits, later orders leave its funds alone.
 //
 // If the wallet's signer fails with client.ErrNotAllowed, the order is rejected, once the signer has signed a close of its ref.
-// After any other failure it stays pending, and is tried again while later orders go on.
+// After any other failure it stays pending, and is tried again while later orders go on with the funds that it leaves.
 //
 // It returns when the context ends, or when a person must act: on a *client.StoreBehindError, ledger.ErrConflict or
 // ledger.ErrUnknownRules, or if a restore has taken this release's tables away.
@@ -170,6 +170,9 @@ func (p *payer) untilJudged(group *sync.WaitGroup, work func(judged func())) {
 func (p *payer) pay(orders []Order, judged func()) (areDecided bool) {
 	for began := time.Now(); p.ctx.Err() == nil; {
 		outcomes, err := p.send(orders, judged)
+		if len(orders) == 1 && keepsItsFunds(err) {
+			p.orders.claimFor(orders[0])
+		}
 		if err == nil || len(orders) == 1 {
 			judged()
 		}

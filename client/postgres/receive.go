@@ -31,7 +31,7 @@ const (
 var mayBeACredits = regexp.MustCompile(`^(22|23|P0|25P02)`)
 
 // A Credit writes one deposit into your own tables. Its transaction may yet fail, so it must change nothing outside it.
-// Other replicas wait for the transaction, so the server ends it if it is idle for 5 s.
+// Other replicas wait for the transaction, so the server ends it if it is idle for 5 s. A credit must return once its context ends.
 type Credit = func(context.Context, pgx.Tx, *client.Receipt) error
 
 // AddCursor makes a cursor, and returns its plan. Keep that in the service's configuration, and give it to Receive. The zero
@@ -70,7 +70,7 @@ func (a *Account) Receive(ctx context.Context, plan string, wait client.Status, 
 }
 
 func (a *Account) receive(ctx context.Context, plan string, wait client.Status, credit Credit) error {
-	r := &receiver{account: a, wait: wait, credit: credit}
+	r := &receiver{account: a, wait: wait, credit: a.hangs.watching(credit)}
 	if err := a.query(ctx, "SELECT quillway_read_plan($1, $2)", []any{[]byte(plan)}, []any{&r.plan}, nil); err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func (r *receiver) run(ctx context.Context) error {
 		}
 		var from client.Cursor
 		var text string
-		err := r.account.query(ctx, "SELECT coalesce(quillway_read_from($1, $2, $3, $4, $5), 'null')", args, []any{&text}, func() error {
+		err := r.account.query(ctx, "SELECT coalesce(quillway_with_block($1, $2, quillway_read_from($1, $2, $3, $4, $5)), 'null')", args, []any{&text}, func() error {
 			return json.Unmarshal([]byte(text), &from)
 		})
 		if err != nil {
@@ -262,7 +262,7 @@ func (r *receiver) withCursor(ctx context.Context, reached client.Cursor, work f
 }
 
 func (r *receiver) move(ctx context.Context, tx pgx.Tx, to client.Cursor, setAside map[string]client.Cursor) error {
-	return r.account.queryIn(ctx, tx, "SELECT quillway_advance_cursor($1, $2, $3, $4)", []any{r.plan, asJSON(to), asJSON(setAside)})
+	return r.account.queryIn(ctx, tx, "SELECT quillway_move_cursor($1, $2, $3, $4)", []any{r.plan, asJSON(to), asJSON(setAside)})
 }
 
 // after drops the receipts that a cursor has passed.

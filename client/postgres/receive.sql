@@ -23,6 +23,16 @@ CREATE TABLE IF NOT EXISTS quillway_cursors (
   PRIMARY KEY (account, name)
 );
 
+-- The block of each cursor's last deposit, by which Incoming notices that blocks were replaced. A row counts only for its own place,
+-- since a restore or a replica of an earlier release may have moved the cursor without it.
+CREATE TABLE IF NOT EXISTS quillway_cursor_blocks (
+  owner bytea, -- as in quillway_book
+  name bytea,
+  place numeric NOT NULL, -- as quillway_rank gives it
+  block text NOT NULL,
+  PRIMARY KEY (owner, name)
+);
+
 -- A place as one number, for comparing.
 CREATE OR REPLACE FUNCTION quillway_rank(place jsonb) RETURNS numeric LANGUAGE sql IMMUTABLE AS $$
   SELECT (place->>'height')::numeric * 1e10 + (place->>'index')::numeric
@@ -70,7 +80,7 @@ CREATE OR REPLACE FUNCTION quillway_read_place(given json, what text, chain_id t
 DECLARE
   place jsonb;
 BEGIN
-  PERFORM quillway_check_fields(given, what, '{height}', '{index, known, balance, nonce, gap, chain_id}');
+  PERFORM quillway_check_fields(given, what, '{height}', '{index, known, balance, nonce, gap, block, chain_id}');
   IF given->>'chain_id' <> chain_id THEN
     RAISE '% is a place on another network', what;
   ELSIF given->>'known' IS NULL AND (given->>'balance' IS NULL) <> (given->>'nonce' IS NULL) THEN
@@ -341,6 +351,21 @@ BEGIN
   PERFORM quillway_put_cursor(the_account, the_name, quillway_read_place(the_cursor::json, 'the cursor', the_plan::jsonb->>'chain_id'));
   UPDATE quillway_cursors SET set_aside = set_aside || passed::jsonb WHERE account = the_account AND name = the_name AND passed <> '{}';
 END $$;
+
+-- Is quillway_advance_cursor for a cursor that may name its block.
+CREATE OR REPLACE FUNCTION quillway_move_cursor(the_key bytea, the_plan text, the_cursor text, passed text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM quillway_advance_cursor(the_key, the_plan, (the_cursor::jsonb - 'block')::text, passed);
+  INSERT INTO quillway_cursor_blocks AS b SELECT the_key, quillway_name_of(the_plan::jsonb), quillway_rank(given), given->>'block'
+    FROM CAST(the_cursor AS jsonb) AS given WHERE given ? 'block'
+    ON CONFLICT (owner, name) DO UPDATE SET place = excluded.place, block = excluded.block;
+END $$;
+
+-- Gives a cursor the block that it follows, if that is known.
+CREATE OR REPLACE FUNCTION quillway_with_block(the_key bytea, the_plan text, the_cursor text) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT (the_cursor::jsonb || coalesce((SELECT jsonb_build_object('block', block) FROM quillway_cursor_blocks
+    WHERE (owner, name, place) = (the_key, quillway_name_of(the_plan::jsonb), quillway_rank(the_cursor::jsonb))), '{}'))::text
+$$;
 
 -- Notes that the credit after a place has failed, and says whether it has done so for long enough to be set aside.
 CREATE OR REPLACE FUNCTION quillway_note_failure(the_key bytea, the_plan text, the_height bigint, the_index bigint) RETURNS boolean LANGUAGE plpgsql AS $$

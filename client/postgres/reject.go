@@ -30,7 +30,7 @@ func (p *payer) rejectIfLasting(order Order, failure error) ([]client.Outcome, e
 	} else if !isForState(failure) {
 		return nil, failure
 	}
-	if errors.Is(failure, client.ErrBelowReserve) || errors.Is(failure, client.ErrNotOpened) || errors.Is(failure, client.ErrWrongKeys) {
+	if mayNeedOpener(failure) {
 		if err := p.awaitOpeners(order); err != nil {
 			return nil, err
 		}
@@ -82,6 +82,15 @@ func isOwnFault(failure error) bool {
 // isForState leaves out what other orders may or may not take.
 func isForState(failure error) bool {
 	return client.IsRefusal(failure) && !errors.Is(failure, client.ErrFundsInUse)
+}
+
+func mayNeedOpener(failure error) bool {
+	return isAny(failure, []error{client.ErrBelowReserve, client.ErrNotOpened, client.ErrWrongKeys})
+}
+
+// keepsItsFunds reports whether an order that could not be sent may only be waiting: for an earlier order, its signer or a gateway.
+func keepsItsFunds(failure error) bool {
+	return mayNeedOpener(failure) || failure != nil && !client.IsRefusal(failure) && !isOwnFault(failure)
 }
 
 // awaitOpeners waits for the earlier orders that may open an order's receiver or change its keys, or until its time has passed.

@@ -8,6 +8,6 @@ Found by a model that tested e266838b and wrote none of the code.
 
 **Fix.** The name also has the machine's boot id and uptime, which nobody sets, and the first run goes by those. If the machine has restarted in between, or is another, it asks for `--from`. Earlier releases read such names as before.
 
-**Cost.** That question, once, for a folder that was filled with no network named and then moved or rebooted. Only Linux gives an uptime here. Elsewhere, and for changes that an earlier release put, the clock is still believed.
+**Cost.** That question, once, for a folder that was filled with no network named and then moved or rebooted. Only Linux gives an uptime here. Elsewhere, and for changes that an earlier release put, the clock was at first still believed. Nothing tells a right clock from a fast one there, so the first run now asks too. To begin a day earlier instead would tell of deposits from before the accounts were added.
 
-**Test.** `TestAFirstRunGoesByTheUptimeAndAsksWhereToBeginAfterARestart`.
+**Test.** `TestAFirstRunGoesByTheUptimeAndAsksWhereToBeginAfterARestart` and `TestAFirstRunAsksWhereToBeginIfOnlyTheClockHasDatedItsAccounts`.

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyport/quillway/client/postgres"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -61,6 +62,58 @@ func TestADepositWhoseCreditFailsOnlyAtTheCommitStopsNoOther(t *testing.T) {
 		p.exec("INSERT INTO customers VALUES ('x'), ('y')")
 		p.await("SELECT set_aside = '{}' FROM quillway_cursors")
 		require.Equal(p, "abxy", must(p.text("SELECT string_agg(ref, '' ORDER BY ref) FROM credits")))
+	})
+}
+
+// The trigger ends the connection, as a replica does when a credit has had its minute.
+func TestADepositWhoseCreditHangsStopsNoOther(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		p.exec(`CREATE FUNCTION hang() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+				PERFORM pg_sleep(5.2), pg_terminate_backend(pg_backend_pid()), pg_sleep(60); RETURN NEW;
+			END $$;
+			CREATE TRIGGER hang BEFORE INSERT ON credits FOR EACH ROW WHEN (NEW.ref = 'x') EXECUTE FUNCTION hang()`)
+		p.deposit("xa")
+		w := p.startTwin(language, "KEYLESS=1", p.receiving())
+		p.ageFailure()
+		p.credited("a")
+		p.deposit("b")
+		p.credited("ab")
+		w.kill()
+		p.exec("DROP TRIGGER hang ON credits")
+		p.creditUpTo(language, "abx")
+	})
+}
+
+func TestADepositIsCreditedAfterAnyNumberThatCannotBe(t *testing.T) {
+	const symptom, refused = "the last deposit is held up", 4200
+	if needsServer(t); knownbug.Expect(t, symptom) {
+		return
+	}
+	p := onPaper(t)
+	p.refuseCredits("x")
+	var deposits []ledger.Transfer
+	for nonce := range uint64(refused) {
+		deposits = append(deposits, p.sign(nonce, "x"))
+	}
+	p.Seal(deposits...)
+	p.deposit("a")
+	w := p.startTwin("Go", "KEYLESS=1", p.receiving())
+	p.ageFailure()
+	failures := func() int { return strings.Count(w.log(), "could not be credited") }
+	before := failures()
+	require.Eventually(p, func() bool { return failures() > before+1 }, patience, tick)
+	require.Equal(p, "1", must(p.text("SELECT count(*) FROM credits")), symptom)
+}
+
+func TestAReplicaStopsIfTheBlockOfItsLastCreditHasBeenReplaced(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		replaced := p.Fork(p.Seal())
+		p.Stalled = true // so that both deposits have one place
+		p.deposit("a")
+		p.creditUpTo(language, "a")
+		replaced.Seal(p.sign(0, "b"))
+		replaced.Stalled = false
+		p.startTwinAt(replaced, language, "KEYLESS=1", p.receiving()).awaitLog("is not the one that the cursor followed")
 	})
 }
 

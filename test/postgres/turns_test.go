@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,6 +60,37 @@ func TestAnOrderThatIsHeldBackKeepsItsFundsAndHoldsUpNoOrderThatLeavesThem(t *te
 		p.startTwin(language)
 		require.Equal(p, "{confirmed,rejected,confirmed,rejected,confirmed}", p.awaitStatuses())
 	})
+}
+
+// The signer fails for the first order, which another replica then pays.
+func TestAnOrderThatWaitsForItsSignerOrItsOpenerKeepsItsFunds(t *testing.T) {
+	const reserve, spare = 100, clienttest.Opening - 100
+	stranger := ledger.Key{7}
+	for name, orders := range map[string][]postgres.Order{
+		"signer": {
+			{Ref: "first", To: dev(shop), Amount: 6 * tenth, Memo: []byte("in review")},
+			{Ref: "second", To: dev(3), Amount: 6 * tenth},
+		},
+		"opener": {
+			{Ref: "opener", To: stranger, Amount: 2 * reserve, Memo: []byte("in review")},
+			{Ref: "first", To: stranger, Amount: reserve - 1},
+			{Ref: "second", To: dev(3), Amount: spare - 2*reserve - 50},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			byRefs(t, func(p *paper, language string) {
+				p.SetPrices(1, reserve)
+				p.place(append(slices.Clone(orders), postgres.Order{Ref: "small", To: dev(3), Amount: 1}))
+				p.startTwin(language, "REFUSES=in review")
+				p.await("SELECT status = 'confirmed' FROM quillway_orders WHERE ref = 'small'")
+				require.Len(p, p.Sent(dev(payer)), 1)
+
+				p.startTwin(language)
+				p.awaitStatuses()
+				require.Equal(p, []string{"confirmed", "rejected"}, []string{p.statusOf("first"), p.statusOf("second")})
+			})
+		})
+	}
 }
 
 func TestAHeldBackOrderThatIsDecidedElsewhereLeavesItsFunds(t *testing.T) {

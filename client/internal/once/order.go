@@ -93,6 +93,8 @@ type Order struct {
 	Closing string `json:"closing"`
 	// Signed is the last transfer that was signed.
 	Signed *Draft `json:"signed"`
+	// ExactTries is for how many more of the account's exact nonces the payment is signed, before it makes the usual claim.
+	ExactTries int `json:"exact_tries"`
 
 	isOwnClose bool // nobody has asked for the close
 	isDoubted  bool // a gateway says that Signed can never be confirmed, and nobody has looked yet
@@ -159,6 +161,9 @@ func (o *Order) Used(u Use) {
 // Cleared takes proof that no transfer up to a checkpoint has the ref.
 func (o *Order) Cleared(to Checkpoint) {
 	if o.isDoubted = false; to.Height >= o.Clear.Height {
+		if o.ExactTries > 0 && o.Signed != nil && o.Signed.Nonce == o.Clear.Nonce && to.Nonce > o.Clear.Nonce {
+			o.ExactTries--
+		}
 		o.Clear = to
 	}
 }
@@ -265,7 +270,9 @@ func (o *Order) Next(v View) Step {
 	case o.Signed != nil && *o.Signed == draft:
 		return Step{Do: Send, Draft: draft}
 	}
-	o.Signed, o.isStale = &draft, false
+	if o.Signed, o.isStale = &draft, false; draft.Since > 0 {
+		o.ExactTries = 0 // this transfer would outlive a later one that lost its nonce
+	}
 	return Step{Do: Sign, Draft: draft}
 }
 
@@ -284,7 +291,7 @@ func (o *Order) mustFollow(v View) bool {
 		return true
 	case v.Account.Height <= o.Clear.Height:
 		return false
-	case o.isAhead():
+	case o.isAhead(), o.ExactTries > 0 && v.Account.Nonce > o.Clear.Nonce:
 		return true
 	case o.needsFence(v), o.Naming == Unnamed && o.Expiry.EndsBy(v.Account):
 		return true
@@ -314,11 +321,14 @@ func (o *Order) draft(v View) Draft {
 	if o.needsFence(v) {
 		// Only one transfer can have this nonce. If it is this one, its fence ends all that earlier releases signed.
 		d.Since = 0
+	} else if o.ExactTries > 0 && d.Close == "" && v.Account.Nonce <= d.Nonce { // a hole in history may keep Clear behind
+		d.Since = 0
 	}
 	if o.updateFee(v); d.Close == "" {
 		d.Fee = o.Fee
 	}
-	if last := o.Signed; last != nil && last.Fee == d.Fee && last.Close == d.Close && !o.isStale && (last.Since > 0 || last.Nonce == d.Nonce) {
+	if last := o.Signed; last != nil && last.Fee == d.Fee && last.Close == d.Close && !o.isStale && (last.Since > 0 || last.Nonce == d.Nonce) &&
+		(o.ExactTries == 0 || d.Since == 0) {
 		return *last
 	}
 	return d

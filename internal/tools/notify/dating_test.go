@@ -76,7 +76,7 @@ func TestAnAddressChangesHandsOnlyIfTheSignersProveTheNewestBlock(t *testing.T) 
 			waiting := must(in.waiting())
 			require.Len(t, waiting, map[bool]int{false: 1, true: 3}[want == nil])
 			for _, name := range waiting[1:] {
-				_, date, _, err := in.parse(name)
+				_, date, err := in.parse(name)
 				require.NoError(t, err)
 				require.True(t, date.After(newest), "a deposit that was made already would go to the new holder")
 			}
@@ -198,4 +198,16 @@ func TestAFirstRunGoesByTheUptimeAndAsksWhereToBeginAfterARestart(t *testing.T) 
 			f.gets("ana", 2, 3)
 		})
 	}
+}
+
+// A name with no uptime is all that an earlier release writes, or this one off Linux.
+func TestAFirstRunAsksWhereToBeginIfOnlyTheClockHasDatedItsAccounts(t *testing.T) {
+	f := newFirm(t)
+	f.From = 0
+	in := inbox{f.disk, f.Dir}
+	change := must(in.waiting())[0]
+	require.NoError(t, f.disk.Rename(in.path(change), in.path(strings.Replace(change, uptimeOf(change).inName(), "", 1))))
+	f.payAt(-time.Hour, 1)
+	f.pay(both, 2)
+	require.ErrorContains(t, f.begin(), "give --from")
 }

@@ -154,16 +154,16 @@ func (in inbox) waiting() ([]string, error) {
 }
 
 // parse reads a change's name. A date by this machine's clock that is yet to come shows that the clock has since been set back.
-// It is given as the present, and ahead says by how much it was beyond that.
-func (in inbox) parse(name string) (number uint64, putAt time.Time, ahead time.Duration, _ error) {
+// It is given as the present.
+func (in inbox) parse(name string) (number uint64, putAt time.Time, _ error) {
 	var millis int64
 	if _, err := fmt.Sscanf(name, "%d-%d-", &number, &millis); err != nil {
-		return 0, putAt, 0, fmt.Errorf("%s is not the notifier's; move it away", in.path(name))
+		return 0, putAt, fmt.Errorf("%s is not the notifier's; move it away", in.path(name))
 	}
-	if putAt = time.UnixMilli(millis); !strings.Contains(name, byChain) {
-		ahead = max(time.Until(putAt), 0)
+	if putAt = time.UnixMilli(millis); !strings.Contains(name, byChain) && time.Until(putAt) > 0 {
+		putAt = time.Now()
 	}
-	return number, putAt.Add(-ahead), ahead, nil
+	return number, putAt, nil
 }
 
 // oldest returns the earliest date of a change that waits, or else the present. It fails if some change may be older than it says.
@@ -171,20 +171,20 @@ func (in inbox) oldest() (time.Time, error) {
 	names, err := in.waiting()
 	oldest, now, followsChain := time.Now(), readUptime(), false
 	for _, name := range names {
-		_, putAt, ahead, err := in.parse(name)
+		_, putAt, err := in.parse(name)
 		const advice = "so their first deposits could be passed over; give --from a block from before they were handed out"
 		switch then := uptimeOf(name); {
 		case err != nil:
 			return oldest, err
-		case followsChain: // it came after one whose date is sure
-		case then.boot != "" && (then.boot != now.boot || then.since > now.since):
+		case followsChain, strings.Contains(name, byChain): // its date is sure, or it came after one that is
+		case then.boot == "":
+			return oldest, errors.New("accounts were added while no gateway could tell the time, by an earlier release or on a system that gives no uptime. The clock may have been fast, " + advice)
+		case then.boot != now.boot || then.since > now.since:
 			return oldest, errors.New("accounts were added while no gateway could tell the time, on another machine or before this one restarted. Its clock may have been fast, " + advice)
-		case then.boot != "":
+		default:
 			if byUptime := time.Now().Add(then.since - now.since); putAt.Sub(byUptime) > clockSlack/2 { // the clock has been set back
 				putAt = byUptime
 			}
-		case ahead > time.Second:
-			return oldest, errors.New("this machine's clock has been set back since accounts were added, " + advice)
 		}
 		if followsChain = followsChain || strings.Contains(name, byChain); putAt.Before(oldest) {
 			oldest = putAt
@@ -206,7 +206,7 @@ func (in inbox) putAt(date time.Time, by string, change *pebble.Batch) error {
 	}
 	var last uint64
 	if len(names) > 0 {
-		if last, _, _, err = in.parse(names[len(names)-1]); err != nil {
+		if last, _, err = in.parse(names[len(names)-1]); err != nil {
 			return err
 		}
 	}
@@ -235,7 +235,7 @@ func (in inbox) write(draftName, name string, data []byte) error {
 func (in inbox) empty(apply func(change []byte, putAt time.Time) error) (changes int, _ error) {
 	names, err := in.waiting()
 	for _, name := range names {
-		_, putAt, _, err := in.parse(name)
+		_, putAt, err := in.parse(name)
 		if err != nil {
 			return 0, err
 		}

@@ -6,6 +6,8 @@ import { setTimeout } from "node:timers/promises";
 
 import pg, { type Pool, type PoolClient } from "pg";
 
+import { Hangs } from "./hangs.js";
+
 /** Ends a call to a server that has vanished. */
 export const CALL_TIMEOUT_MS = 15_000;
 const TRANSACTION_TIMEOUT_MS = 60_000;
@@ -133,6 +135,7 @@ export class Database {
   readonly #key: Buffer;
   /** Is told of each failure that a call will try to get past. */
   report: (error: unknown) => void = ignore;
+  readonly hangs = new Hangs();
   #warnedAt = -Infinity;
   /** Passes on few of the server's warnings, since some come with every write. */
   readonly #warn: Warn = (warning) => {

@@ -16,7 +16,7 @@ export class OpenOrders {
   readonly #aside = new Map<string, { position: number; since: number | undefined; isStalled: boolean }>();
   /** Those that are set aside and not being tried, the next first. */
   readonly #turns: string[] = [];
-  /** Of the orders that the queue has held back, until the wallet has signed them. Or a later order could take their funds. */
+  /** Of the orders that wait for earlier ones or for the signer, until the wallet has signed them. Or a later order could take their funds. */
   readonly #claims = new Map<string, { position: number; amount: bigint }>();
 
   get room(): number {
@@ -43,6 +43,11 @@ export class OpenOrders {
     for (const { ref, status, position, amount } of rows)
       if (status !== "pending" && !this.#fresh.has(ref.toString()))
         this.#claims.set(ref.toString(), { position: Number(position), amount: BigInt(amount) });
+  }
+
+  /** For an open order that could not be signed yet. */
+  claimFor({ ref, amount }: Order): void {
+    this.#claims.set(ref, { position: this.#positionOf(ref), amount });
   }
 
   dropClaims(orders: Order[]): void {

@@ -18,7 +18,7 @@ import {
 import { type Database, MAX_BATCH, POLL_MS, RETRY_MS, sleep } from "./database.js";
 import { OpenOrders } from "./openorders.js";
 import { type OrderRow, tryTermsOf } from "./orders.js";
-import { BarredError, ExpiredError, JUDGE_AGAIN_MS, Rejecter } from "./reject.js";
+import { BarredError, ExpiredError, JUDGE_AGAIN_MS, keepsItsFunds, Rejecter } from "./reject.js";
 import type { SharedStore } from "./store.js";
 import { canOrder, hasExpired, holdsOthersBack, paymentOf, receiverOf, type Terms as Order } from "./terms.js";
 
@@ -114,6 +114,7 @@ export async function payFromQueue(
   const send = (orders: Order[], judged: () => void): Promise<RefOutcome[]> =>
     sendOnce(orders, judged).catch((error) => {
       if (orders.length > 1) throw error;
+      if (keepsItsFunds(error)) open.claimFor(orders[0]!);
       judged();
       return rejecter.rejectIfLasting(orders[0]!, error, () => sendOnce(orders));
     });

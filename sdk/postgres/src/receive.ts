@@ -116,7 +116,8 @@ export class Receiver {
         throw hole;
       }
       try {
-        return await this.#follow(parseCursor((last = from!)), signal);
+        const [named] = await this.#call("quillway_with_block", [(last = from!)]);
+        return await this.#follow(parseCursor(named!), signal);
       } catch (error) {
         if (!(error instanceof HoleError)) throw error;
         hole = error;
@@ -183,14 +184,14 @@ export class Receiver {
     at?: Cursor,
   ): Promise<void> {
     try {
-      await credit(tx, deposit);
+      await this.#database.hangs.watch(deposit.id, tx, () => credit(tx, deposit));
     } catch (cause) {
       throw new CreditFailure(deposit, cause, due.slice(0, done), at);
     }
   }
 
   async #move(tx: PoolClient, to: Cursor, setAside: Record<string, Cursor>): Promise<Cursor> {
-    await this.#call("quillway_advance_cursor", [JSON.stringify(to), JSON.stringify(setAside)], tx);
+    await this.#call("quillway_move_cursor", [JSON.stringify(to), JSON.stringify(setAside)], tx);
     return to;
   }
 
@@ -201,9 +202,15 @@ export class Receiver {
 
   /** Fails if the cursor is before a place that it had reached. */
   #withCursor<T>({ height, index }: Cursor, work: (at: Cursor, tx: PoolClient) => Promise<T>): Promise<T> {
-    return this.#database.transact(async (tx) => {
+    let working: Promise<T> | undefined;
+    const transaction = this.#database.transact(async (tx) => {
       const [at] = await this.#call("quillway_take_cursor", [height, index], tx);
-      return work(parseCursor(at!), tx);
+      return (working = work(parseCursor(at!), tx));
+    });
+    return transaction.catch(async (error) => {
+      // A transaction that ran out of time does not say in whose credit. The work does, once its connection is closed.
+      const failure = await Promise.race([working?.catch((failure: unknown) => failure), sleep(RETRY_MS)]);
+      throw failure instanceof CreditFailure ? failure : error;
     });
   }
 
@@ -227,6 +234,11 @@ export class Receiver {
     const failures: CreditFailure[] = [];
     await this.#advance(async (at, tx) => {
       for (const deposit of after(at, batch)) {
+        const hang = this.#database.hangs.resting(deposit.id);
+        if (hang) {
+          failures.push(new CreditFailure(deposit, hang.cause));
+          continue;
+        }
         await tx.query("SAVEPOINT quillway_credit");
         const failure = await this.#creditOne(this.#checkedCredit, tx, deposit).catch(
           (failure: CreditFailure) => failure,
@@ -252,6 +264,7 @@ export class Receiver {
       // The receiver's own statements report a database that fails.
       for (const id of await this.#call("quillway_set_aside", []).catch(() => [])) {
         if (signal.aborted) return;
+        if (this.#database.hangs.resting(id!)) continue;
         await this.#retry(id!, signal).catch((error) => {
           if (!signal.aborted)
             this.#database.report(error instanceof CreditFailure ? error.explain("still set aside: ") : error);

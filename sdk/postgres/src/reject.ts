@@ -35,6 +35,13 @@ const isOwnFault = (failure: unknown): boolean =>
 /** It leaves out what other orders may or may not take. */
 const isForState = (failure: unknown): boolean => isRefusal(failure) && !(failure instanceof FundsInUseError);
 
+const mayNeedOpener = (failure: unknown): boolean =>
+  [BelowReserveError, NotOpenedError, WrongKeysError].some((kind) => failure instanceof kind);
+
+/** Whether an order that could not be sent may only be waiting: for an earlier order, its signer or a gateway. */
+export const keepsItsFunds = (failure: unknown): boolean =>
+  mayNeedOpener(failure) || !(isRefusal(failure) || isOwnFault(failure));
+
 /** Waits for the earlier orders that may open an order's receiver or change its keys, or until its time has passed. */
 export async function awaitOpeners(database: Database, order: Pick<Order, "ref" | "expiresAt">, signal: AbortSignal) {
   const waits = () => database.query("SELECT WHERE quillway_awaits_opener($1, $2)", [Buffer.from(order.ref)]);
@@ -64,8 +71,7 @@ export class Rejecter {
   async rejectIfLasting(order: Order, failure: Error, sendAgain: () => Promise<RefOutcome[]>): Promise<RefOutcome[]> {
     if (isOwnFault(failure)) return this.#closeForOwnFault(order, failure);
     if (!isForState(failure)) throw failure;
-    if ([BelowReserveError, NotOpenedError, WrongKeysError].some((kind) => failure instanceof kind))
-      await awaitOpeners(this.#database, order, this.#signal);
+    if (mayNeedOpener(failure)) await awaitOpeners(this.#database, order, this.#signal);
     if (hasExpired(order)) return this.#closeForOwnFault(order, new ExpiredError());
     // A close that has to wait is paid when the account is topped up or unfrozen, or this replica's keys become right. That
     // is just when the refusal may have ended. So the order is judged again between two proofs that a close need not wait.

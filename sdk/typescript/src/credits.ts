@@ -1,8 +1,7 @@
 // Giving each payment to an account once, and all of them.
 
 import { Audit, CursorError, type Entry, EXCUSED_MS, isCredit, isKnown, knownBefore, type Proven } from "./audit.js";
-import { sleep, within } from "./deadline.js";
-import { ProblemError } from "./errors.js";
+import { sleep } from "./deadline.js";
 import { UnlinkedError } from "./final.js";
 import {
   BUNDLE_TRANSFERS,
@@ -13,38 +12,11 @@ import {
   Feed,
   HoleError,
   isBeginning,
-  OmissionError,
 } from "./incoming.js";
 import { reached } from "./outcome.js";
 import { BaseNodeError, type Prover } from "./prover.js";
+import { IF_REPLACED, ReplacementWatch } from "./replaced.js";
 import type { Paid, Receipt } from "./verifier.js";
-
-const IF_REPLACED =
-  "earlier blocks have been replaced, so payments that you have credited may be gone, and others may have come. Compare your credits with a statement, and go on from its next";
-
-/**
- * Whether every gateway that answers denies the transfer after which a cursor was given. No balance shows that blocks were replaced, if
- * the new ones have brought as much as the old.
- */
-async function followsNoTransfer(prover: Prover, address: string, from: Cursor, signal: AbortSignal): Promise<boolean> {
-  if (!isKnown(from) || from.index === 0) return false;
-  const { urls, patienceMs: timeoutMs } = prover.gateways;
-  const feed = new Feed(prover, { address, wait: "confirmed", incoming: false });
-  const place = { height: from.height, index: from.index - 1 };
-  let isDenied = false;
-  for (const i of urls.keys()) {
-    let isDown = false;
-    const ask = (limit: AbortSignal) =>
-      feed.page((feed.gateway + i) % urls.length, place, 1, limit).catch((error) => {
-        isDown = !limit.aborted && !(error instanceof ProblemError);
-      });
-    const page = await within({ signal, timeoutMs }, ask).catch(() => undefined);
-    if (isDown) continue; // it may stay so, and must not turn the check off
-    if (!page || compare(page.next, from) < 0 || page.receipts.some((r) => compare(r, place) === 0)) return false;
-    isDenied = true;
-  }
-  return isDenied;
-}
 
 /** An audit finds the payments once they are confirmed. If they must have a higher status than they had, a feed fetches them again. */
 export async function* credits(prover: Prover, address: string, from: Cursor, wait: Paid, signal: AbortSignal) {
@@ -84,7 +56,7 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
     audit.at = await knownBefore(prover, address, from, latest, { patient: true, signal });
   };
 
-  for (let isPlaceChecked = false; ;) {
+  for (const watch = new ReplacementWatch(prover, address, from); ;) {
     const latest = await prover.accountIfKnown(address, signal);
     if (latest && audit.at.height === 0) await begin(latest);
     while (latest && compare(audit.at, latest.next) < 0) {
@@ -97,20 +69,17 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
         if (!(error instanceof CursorError)) throw error;
         if (!isKnown(from) || !isBeginning(audit.at))
           throw new CursorError(`, in block ${height}. Unless it was mistyped, ${IF_REPLACED}`);
-        from = { height, index }; // no block before it can have been replaced
+        from = watch.last = { height, index }; // no block before it can have been replaced
         await begin(latest);
         return [];
       });
-      if (!isPlaceChecked && (await followsNoTransfer(prover, address, from, signal))) {
-        const omission = new OmissionError(`the transfer before the cursor, in block ${from.height}, is missing`);
-        omission.message += `. If none has it, ${IF_REPLACED}`;
-        throw omission;
-      }
-      isPlaceChecked = true;
+      await watch.check(signal);
       const due = entries.filter((entry) => isCredit(entry) && compare(entry.next, from) > 0);
       let given = 0;
       for await (const receipt of due.length > 0 ? receiptsOf(due) : []) {
-        yield Object.assign(receipt, { next: { ...due[given++]!.next, chain_id } });
+        const next = { ...due[given++]!.next, block: receipt.blockHash, chain_id };
+        watch.last = { ...next };
+        yield Object.assign(receipt, { next });
         creditedAt = performance.now();
       }
       // What lies before the cursor is not read twice.

@@ -13,6 +13,8 @@ export interface Cursor {
    * block at `height`, where the account had this proven balance and next nonce.
    */
   gap?: { height: number; balance: string; nonce: number };
+  /** The hash of the block at `height`, if `incoming` gave the cursor. It shows whether that block has been replaced. */
+  block?: string;
   /** The network's. `incoming` needs it for any place but the beginning. */
   chain_id?: string;
 }

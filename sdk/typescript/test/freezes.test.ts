@@ -14,9 +14,9 @@ const policy = Policy.of(1, [keys[0]!.publicKey, keys[1]!.publicKey]);
 const currency = await devnet.connect().currency("USD");
 const freezer = (client: Client) => client.wallet({ currency, policy, signers: [keys[0]!] });
 
-async function givenUp(kind: "freeze" | "unfreeze", to: string) {
+async function givenUp(kind: "freeze" | "unfreeze", to: string, ref?: string) {
   const { client, signal } = stranding(devnet);
-  const outcome = await freezer(client).send({ kind, to, amount: 0n }, { signal });
+  const outcome = await freezer(client).send({ kind, to, ref, amount: 0n }, { signal });
   assert.equal(outcome.status, "pending");
   return outcome.transfer;
 }
@@ -37,6 +37,15 @@ describe("a freeze or an unfreeze", { timeout: 3 * PATIENCE_MS }, () => {
       assert.equal((await client.submit([stale], patiently))[0]!.status, "rejected");
       assert.equal((await client.account(to, patiently)).frozen, later === "freeze");
     }
+  });
+
+  it("ends an unfreeze with the caller's ref that another machine has given up", async () => {
+    const [to, client] = [PrivateKey.dev(34).address, devnet.connect()];
+    const stale = await givenUp("unfreeze", to, "case 7");
+    assert.ok(reached((await freezer(client).send({ kind: "freeze", to, amount: 0n }, patiently)).status));
+    const [outcome] = await client.submit([stale], { timeoutMs: 2000 });
+    assert.ok(!reached(outcome!.status));
+    assert.equal((await client.account(to, patiently)).frozen, true);
   });
 
   it("takes the same turns as the command line", async () => {

@@ -194,6 +194,19 @@ describe("an omitted payment", { concurrency: true }, () => {
     await assert.rejects(credit(through(truly, dead), to, { from: level }), /blocks have been replaced/);
   });
 
+  it("is not blamed on replaced blocks by a liar beside a dead gateway, but by a header", slow, async () => {
+    const to = PrivateKey.generate().address;
+    await pay(to, 7n);
+    const [paid] = await pay(to, 3n);
+    const { next }: { next: Cursor } = (await honest.incoming(to).next()).value;
+    const { block, ...storedEarlier } = next;
+    assert.match(block!, /^[0-9a-f]{64}$/);
+    for (const from of [next, storedEarlier])
+      assert.deepEqual(await credit(through(skippingTo(paid!.height), dead), to, { from }), [3n]);
+    const from = { ...next, block: "1".repeat(64) };
+    await assert.rejects(credit(through(truly), to, { from }), { name: "CursorError", message: /have been replaced/ });
+  });
+
   it("is not passed over in silence if no gateway proves the opening balance", slow, async () => {
     const to = PrivateKey.dev(62).address;
     await pay(to, 3n);

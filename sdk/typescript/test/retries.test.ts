@@ -98,6 +98,20 @@ describe("a wallet", { concurrency: 4 }, () => {
     assert.equal(await feesPaid(me, 15n), 6n * FEE + 2n * RESERVE);
   });
 
+  for (const ref of [undefined, "hold"])
+    promise(`pays nothing for a pocket that another machine opens meanwhile, with the ref ${ref}`, async (me) => {
+      const takers = Policy.of(1, [me.publicKey]);
+      const pocket = new Pocket({ home: me.address, payee: PrivateKey.dev(9).address, takers });
+      const hold = { kind: "hold", pocket, amount: 5n, holdSeconds: 3600 } as const;
+      let winning: Promise<Outcome> | undefined;
+      const client = through(devnet, async ({ transfers }) => {
+        if (transfers.length > 0) await (winning ??= honest.wallet(me).send(hold, patient));
+      });
+      const overtaken = await client.wallet(me).send({ ...hold, ref }, patient);
+      assert.ok(reached(overtaken.status));
+      assert.deepEqual([(await winning!).transfer.fee, overtaken.transfer.fee], [2n * (FEE + RESERVE), 2n * FEE]);
+    });
+
   promise("gives an outcome for a lone payment whose ref is paid with other terms during its call", async (me, to) => {
     let winning: Promise<Outcome> | undefined;
     const client = through(devnet, async ({ transfers }) => {

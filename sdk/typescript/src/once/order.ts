@@ -94,6 +94,8 @@ export class OrderState {
   closing = "";
   /** The last transfer that was signed. */
   signed?: Draft;
+  /** For how many more of the account's exact nonces the payment is signed, before it makes the usual claim. */
+  exactTries = 0;
 
   /** Nobody has asked for the close. */
   private isOwnClose = false;
@@ -133,7 +135,10 @@ export class OrderState {
   /** Takes proof that no transfer up to a checkpoint has the ref. */
   cleared(to: Checkpoint): void {
     this.isDoubted = false;
-    if (to.height >= this.clear.height) this.clear = to;
+    if (to.height < this.clear.height) return;
+    if (this.exactTries > 0 && this.signed?.nonce === this.clear.nonce && to.nonce > this.clear.nonce)
+      this.exactTries--;
+    this.clear = to;
   }
 
   /** Takes the code with which a gateway has refused the last transfer. */
@@ -191,6 +196,7 @@ export class OrderState {
     if (draft.since === 0 && view.nonceTaken) return { do: "wait", reason: "nonce" };
     if (this.signed && isSame(this.signed, draft)) return { do: "send", draft };
     [this.signed, this.isStale] = [draft, false];
+    if (draft.since > 0) this.exactTries = 0; // this transfer would outlive a later one that lost its nonce
     return { do: "sign", draft };
   }
 
@@ -210,6 +216,7 @@ export class OrderState {
   private mustFollow(view: View): boolean {
     if (this.isDoubted) return true;
     if (view.account.height <= this.clear.height) return false;
+    if (this.exactTries > 0 && view.account.nonce > this.clear.nonce) return true;
     if (this.isAhead || this.needsFence(view) || (this.naming === "unnamed" && endsBy(this.expiry, view.account)))
       return true;
     return this.naming === "named" && !this.signed && view.account.timeMs > this.clear.timeMs + CLAIM_LIFE_MS;
@@ -239,10 +246,13 @@ export class OrderState {
     if (this.isAhead) return last!;
     this.updateFee(view);
     const fee = close ? view.closeFee : this.fee;
-    if (last?.fee === fee && last.close === close && !this.isStale && (last.since > 0 || last.nonce === clear.nonce))
-      return last;
+    // A hole in history may keep `clear` behind the account.
+    const triesExact = this.exactTries > 0 && !close && view.account.nonce <= clear.nonce;
     // With 0, only one transfer can have this nonce. If it is this one, its fence ends all that earlier releases signed.
-    return { since: this.needsFence(view) ? 0 : clear.height, nonce: clear.nonce, fee, close };
+    const since = this.needsFence(view) || triesExact ? 0 : clear.height;
+    const isLike = last?.fee === fee && last.close === close && (this.exactTries === 0 || since === 0);
+    if (isLike && !this.isStale && (last.since > 0 || last.nonce === clear.nonce)) return last;
+    return { since, nonce: clear.nonce, fee, close };
   }
 
   /** Follows the prices: both ways, once, for a fee that was remembered, and otherwise upwards within a limit. */

@@ -15,6 +15,7 @@ import { needsAmount } from "../transfer.js";
 import { setDependentsApart } from "./bulks.js";
 import { windowBlocksOf } from "../ref.js";
 import type { Engine } from "./engine.js";
+import { soleExact, tryExact } from "./exact.js";
 import { type OpenOrder } from "./orders.js";
 
 /** Another call had an order when this one looked, and has since let it go. The admission begins again. */
@@ -72,7 +73,10 @@ export class Admission {
         account.height > clear.height + windowBlocksOf(payer.settings);
       const lags = ({ state, isClear }: OpenOrder) =>
         state.naming === "named" ? !isClear || state.peek(view).do === "follow" : hasLapsed(state);
-      await keeper.follow(this.#fresh().filter(lags), account, signal);
+      const sole = soleExact(this.#engine, this.orders);
+      const lagsForExact = (o: OpenOrder) => o === sole && hasPast(o) && o.state.clear.nonce !== account.nonce;
+      const behind = this.#fresh().filter((o) => lags(o) || lagsForExact(o));
+      await keeper.follow(behind, account, signal);
       try {
         return await this.#checkAndAccept(account, remembered, signal);
       } catch (error) {
@@ -181,6 +185,7 @@ export class Admission {
       const place = fresh.length > MAX_KEPT_RECEIPTS && !order.goesAlone ? fresh.length - 1 : i;
       if (order.payment)
         price(payer, order, checked!.get(order) ?? { ...order.payment }, this.began, place, remembered);
+      if (i === 0 && order === soleExact(this.#engine, this.orders)) tryExact(this.#engine, order, this.began);
       if (!order.isClear) [order.state.clear, order.isClear] = [view.account, true];
     }
     await open.sign(fresh.filter((order) => open.next(order, view).do === "sign"));

@@ -285,6 +285,7 @@ export class Carrier {
     if (unused(doubted).length > 0 && (await payer.tryRefreshAnew(signal))) {
       this.#collect();
       await this.#followKeys(misKeyed, signal);
+      await this.#engine.orders.firstHolds.find(doubted, signal);
       await this.#followIfAsked(unused(doubted), signal);
     }
     await this.#revise([...codes.keys()]);

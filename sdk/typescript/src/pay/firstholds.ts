@@ -37,7 +37,7 @@ export class FirstHolds {
     hold.isFirstHold = false;
   }
 
-  /** Learns which of some holds would now be their pockets' first, and so cost more. */
+  /** Learns which of some holds would now be their pockets' first, and so cost more, and which no longer would. */
   async find(orders: Order[], signal: AbortSignal): Promise<void> {
     const byPocket = new Map<string, Order[]>();
     for (const o of orders)
@@ -48,6 +48,8 @@ export class FirstHolds {
         const fee = this.#feeIfFirst.get(order) ?? 0n;
         order.payment!.isFirstHold = isNew && this.#claim(order, pocket);
         if (order.payment!.isFirstHold && fee > order.state.fee) order.state.fee = fee;
+        const least = leastFee(order.payment!, this.#payer.currency);
+        if (!isNew && !order.payment!.fee && least < order.state.fee) order.state.fee = least;
       }
     }).catch(() => undefined); // they are read again after the next pass
   }
