@@ -120,7 +120,11 @@ func (w *Wallet) checkOwn(stored ...ledger.Transfer) error {
 		return t.IsSignedFor(w.client.Genesis().ChainID()) || earlier != ledger.Hash{} && (w.ownsBook.Load() || t.IsSignedFor(earlier))
 	}
 	for i, t := range stored {
-		if isEnd := i == 0 || i == len(stored)-1; t.From() != w.key || isEnd && !isForNetwork(t) {
+		switch isEnd := i == 0 || i == len(stored)-1; {
+		case t.From() == w.key && (!isEnd || isForNetwork(t)):
+		case t.From() == w.key && w.client.earlierChain().ChainID != ledger.Hash{}:
+			return fmt.Errorf("%w. If it is from two or more refoundings ago, put back any copy of its book from the last two networks", ErrForeignStore)
+		default:
 			return ErrForeignStore
 		}
 	}

@@ -10,6 +10,8 @@ K7. A person moved a replicas' cursor with `UPDATE`, and a backup from before th
 
 U9. While dates stand still in an outage, a payment signed before it and one signed after it have the same bytes: the same deadline and the same last height. A signer that refuses the first refuses the second. A wallet could refuse to sign in a slip, but E203 promises that short payments then still go through. A second deadline, by the wallet's clock, is a new signed field. [The deadlines' page](deadlines.md#dates-that-run-ahead) has the options.
 
+Two more were weighed, and not built. An honest gateway could time each transfer by its own clock, and drop it after its span. But a transfer that has reached a producer is out of that gateway's hands, and one that is posted again looks new, so no wallet could be told "never". A wallet could leave a close with the gateway, to be sent at the deadline. But a close is valid at once, so any producer could cancel a payment that is in time.
+
 ## A cancel in an outage
 
 To the producer, a gateway that holds a close behind a stalled link looks like one that is dead or has nothing to send. To be sure of every close it would have to hear from every gateway before its first block, so one dead gateway would stop the chain. Any shorter wait can be outlasted. The wallet is told truly which of the two won, and `cancel` fails. [Five ways to lose](refs-in-pools.md#a-cancel-in-an-outage) that a wait does close have been closed.
@@ -20,7 +22,7 @@ The fee is a frozen rule. A wallet that signs a bulk transfer cannot see another
 
 ## Old refs after a refounding
 
-The earlier network cannot be asked. An earlier release wrote nothing down when another machine took a row's nonce, so its store is the same whether the row was reported rejected or never heard of. And a genesis that names no currency is the same whether or not the earlier network had a seizer. `genesis` keeps the codes of a file that `last-balances` wrote, so only a hand-made one can drop them. To doubt every row on every unnamed network would put a question to all plain users for this case.
+The earlier network cannot be asked. An earlier release wrote nothing down when another machine took a row's nonce, so its store is the same whether the row was reported rejected or never heard of. And a genesis that names no currency is the same whether or not the earlier network had a seizer. `genesis` keeps the codes of a file that `last-balances` wrote, so only a hand-made one can drop them. To doubt every row on every unnamed network would put a question to all plain users for this case. A wallet could mark each seizure in its store from now on, but the stores in question were written by releases that did not.
 
 ## A payment that a freeze overtakes
 

@@ -57,7 +57,8 @@ type payer struct {
 	// earlier is the account on the network that this one was refounded from, whose record the store has taken over.
 	earlier                 keyring.Account
 	sharesKey, isBeforeRefs bool
-	unreached               error // why proveAccount failed
+	unreached               error  // why proveAccount failed
+	provenBalance           uint64 // or else what it found
 	// These narrow what signedElsewhere looks at.
 	separateRefs, separateNetwork bool // the latter sets every other network aside
 	trials                        trials

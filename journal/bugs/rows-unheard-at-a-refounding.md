@@ -16,4 +16,4 @@ The same listing covers rows that were signed below rule version 4 and that the 
 
 A wallet knows its own store by the signatures, which it can check for this network and the one before, or else by its book. A test that deleted the book at two refoundings in a row got `ErrForeignStore`, since the store began with a transfer of the first network. A wallet with no book now goes by its store's last transfer: `TestAWalletThatLosesItsBookAtTwoRefoundingsKnowsItsStore`.
 
-If that one is of the first network too, nothing tells the store from one of an unrelated network, since a genesis names only the network before it. That wallet still stops, and nothing is paid wrongly.
+If that one is of the first network too, nothing tells the store from one of an unrelated network, since a genesis names only the network before it. That wallet still stops, with an error that says to put a book back, and nothing is paid wrongly. To take such a store on trust was weighed again: one from a trial network with the same key would then have its rows called paid.

@@ -206,7 +206,7 @@ func TestAFirstRunAsksWhereToBeginIfOnlyTheClockHasDatedItsAccounts(t *testing.T
 	f.From = 0
 	in := inbox{f.disk, f.Dir}
 	change := must(in.waiting())[0]
-	require.NoError(t, f.disk.Rename(in.path(change), in.path(strings.Replace(change, uptimeOf(change).inName(), "", 1))))
+	require.NoError(t, f.disk.Rename(in.path(change), in.path(uptimeInName.ReplaceAllString(change, "-"))))
 	f.payAt(-time.Hour, 1)
 	f.pay(both, 2)
 	require.ErrorContains(t, f.begin(), "give --from")

@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -348,7 +349,7 @@ func TestAnAccountThatIsPaidBeforeTheFirstStartIsNotMissed(t *testing.T) {
 			t.Run(fmt.Sprint(older, amounts), func(t *testing.T) {
 				f := newFirm(t)
 				in := inbox{f.disk, f.Dir}
-				anHourOld := fmt.Sprintf("1-%d-a%s", time.Now().Add(-time.Hour).UnixMilli(), changeSuffix)
+				anHourOld := fmt.Sprintf("1-%d-%sa%s", time.Now().Add(-time.Hour).UnixMilli(), cmp.Or(readUptime().inName(), byChain), changeSuffix)
 				require.NoError(t, f.disk.Rename(in.path(must(in.waiting())[0]), in.path(anHourOld)))
 				f.From, f.Skew = 0, -2*time.Hour
 				for range older {

@@ -410,7 +410,13 @@ export class Payer {
   checkOwn(stored: Transfer[]): void {
     const isOwn = (t: Transfer, i: number) =>
       i === 0 || i === stored.length - 1 ? this.isOwn(t) : equal(t.fromKey, this.sender.account);
-    if (!stored.every(isOwn)) throw new ForeignStoreError();
+    const foreign = stored.find((t, i) => !isOwn(t, i));
+    if (!foreign) return;
+    const error = new ForeignStoreError();
+    if (this.prover.genesis.settings.earlierChain && equal(foreign.fromKey, this.sender.account))
+      error.message +=
+        ". If it is from two or more refoundings ago, put back any copy of its book from the last two networks";
+    throw error;
   }
 
   /** The ref under which a store has what paid a rejected transfer's order, since its own ref takes no second. */
