@@ -210,7 +210,8 @@ export class Receiver {
     return transaction.catch(async (error) => {
       // A transaction that ran out of time does not say in whose credit. The work does, once its connection is closed.
       const failure = await Promise.race([working?.catch((failure: unknown) => failure), sleep(RETRY_MS)]);
-      throw failure instanceof CreditFailure ? failure : error;
+      if (failure === error || !(failure instanceof CreditFailure)) throw error;
+      throw new CreditFailure(failure.deposit, error, failure.earlier, failure.at);
     });
   }
 
