@@ -35,7 +35,7 @@ The checks of the N rows were chosen by the tests' subjects, and not every test 
 
 | Row | It said | What is lost, and what users gained for it |
 |---|---|---|
-| E313 | With a window of heights, every base block still opens a turn, and its winner builds on its predecessor's last block once that is pledged. | A base block whose winner is dead or declines opens no turn, so E2 is marked as broken. Payments no longer wait for a dead winner. |
+| E313 | With a window of heights, every base block still opens a turn, and its winner builds on its predecessor's last block once that is pledged. | A winner that is dead or declines does not lead. [Its turn goes to the ring](bugs/bug-e266838b-K32.md), but if the next there cannot lead either, that base block opens no turn. So the old words cannot return, and E2 is marked as broken. Payments no longer wait for a dead winner. |
 | E392 | A signer or producer that is told to stop first sees its blocks signed, and the acting producer hands its turn on. With quick blocks, wallets then wait under a second. | A bound on every wait became one on the p99. Users gained nothing by that: the drill could not hold the old bound amid elections. |
 | E420 | With quick blocks, a client whose transfers are late holds no more at a gateway than blocks take in twice the wait limit, whether or not they are full. Wallets, and clients that are being served, are not refused for it. | Queues may be longer after an outage. Before, [gateways refused payments while blocks ran empty](breaking-the-hand-offs.md). |
 | E342 | A late payment goes to the next nearest gateway too, but not in a stall, and so does a late read of a balance. A busy client sends at most a tenth of its requests twice for that. | The bound on second requests holds only while the first gateway answers. Wallets [leave a lost region](breaking-the-hand-offs.md) at their second try. |
@@ -53,6 +53,6 @@ E202 and E520 changed without promising less.
 
 ## Marks
 
-Reading the known issues and the guides against the list showed rows that were marked as held, and are not: D86, E55, E64, E75, E77, E119 and E225. D88 and E83 hold only below version 4, which no longer needs their stops. Of the N rows, N42 gave way to a fix of a double payment, and N125 to [a measurement](one-choice-of-pace.md).
+Reading the known issues and the guides against the list showed rows that were marked as held, and are not: D86, E55, E64, E75, E77, E119 and E225. E77 has since been mended. D88 and E83 hold only below version 4, which no longer needs their stops. Of the N rows, N42 gave way to a fix of a double payment, and N125 to [a measurement](one-choice-of-pace.md). E500 gave way to [the bound of 8 s on a censor](bugs/bug-e266838b-K33.md), which 792f9efc had kept.
 
 **A wrong guess.** We first meant each broken row to link to its known issue. A fix deletes that file, and would then have to edit the list too, where every change collides. So a row gives its reason in words.
