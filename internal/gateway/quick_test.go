@@ -13,6 +13,7 @@ import (
 	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/history"
 	"github.com/tallyport/quillway/internal/standing"
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -26,12 +27,13 @@ func TestAQuickBlockWakesOnlyThoseWhoseTransfersItHas(t *testing.T) {
 	s := newWorld(t, quickBlocks).open()
 	s.wakeups.sweepsDue = 1 // as if one were timed, so none comes
 	paid, passedOver := s.pay(0, 1, 0), s.pay(2, 1, 0)
-	eventOf := func(t ledger.Transfer) interface{ HasFired() bool } {
-		for { // as a waiter does, if a new view of the base chain has just replaced the state
-			if event := s.eventAfter(s.now(), []*lookup{{id: t.ID(s.chainID)}}); event != nil {
-				return event
-			}
-		}
+	eventOf := func(t ledger.Transfer) (found interface{ HasFired() bool }) {
+		s.eventually(func() bool { // as a waiter does, if a new view of the base chain has just replaced the state
+			event := s.eventAfter(s.now(), []*lookup{{id: t.ID(s.chainID)}})
+			found = event
+			return event != nil
+		})
+		return found
 	}
 	due, early, stale := eventOf(paid), eventOf(passedOver), s.now()
 	s.seal(paid)
@@ -121,6 +123,20 @@ func TestAStoppingGatewayTakesNoRequestAndLetsItsWaitsEnd(t *testing.T) {
 	s.seal(paid)
 	require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
 	stopped()
+}
+
+func TestADrainGivesAWaitAsLongAsAPaymentShouldTake(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t, func(g *ledger.Genesis) { g.Settings.SetPace(ledger.Pace{SlackMillis: 2000}) }).open()
+	paid := s.pay(0, 1, 0)
+	reply := later(func() answer { return s.send(paid, longWait) })
+	s.awaitWaiters(1)
+	s.eventually(func() bool { return s.outbox.Backlog() > 0 })
+	began := time.Now()
+	s.Drain()
+	require.GreaterOrEqual(t, time.Since(began), tenure.WaitLimit(s.now().tip))
+	s.seal(paid)
+	reply()
 }
 
 func TestMoneyThatIsOnItsWayIsSpentWithNoRetry(t *testing.T) {

@@ -49,7 +49,8 @@ describe("a client", () => {
       if (leftOut.push(short[0]!) === 3) short[200]! ^= 1; // in the path
       return new Response(short, response);
     };
-    const client = new Client({ gateways, genesis, patienceMs: PATIENCE_MS, fetch: front });
+    // A read that is late would be sent to a second gateway too, and be counted twice.
+    const client = new Client({ gateways: [gateways[0]!], genesis, patienceMs: PATIENCE_MS, fetch: front });
     for (let i = 0; i < 3; i++) assert.equal((await client.account(address)).balance, OPENING);
     const lacksKeys = leftOut.slice(0, 4).map((bits) => bits & 1);
     assert.deepEqual(lacksKeys, [0, 1, 1, 0], "after the lie, the client asks for everything");

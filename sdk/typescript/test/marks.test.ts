@@ -23,8 +23,10 @@ test("a repeated payment that signers call final is never called confirmed", asy
   const [again] = await restarted.submit([payment(1, 0)], patient);
   assert.equal(again!.status, "pending");
   assert.match(again!.reason!, /may be final/);
+  await devnet.fault("halt_base"); // or a base block could anchor the new payment before its answer
   assert.equal((await restarted.submit([payment(1, 1)], patient))[0]!.status, "confirmed");
   assert.equal((await new Client(config).submit([payment(1, 0)], patient))[0]!.status, "confirmed");
+  await devnet.fault("heal");
 });
 
 test("a new client gets a receipt in a stall", async () => {
