@@ -168,7 +168,7 @@ func TestAProofWithAnOldDateHasTheOtherGatewaysAsked(t *testing.T) {
 		time.Sleep(11 * time.Second)
 		r.Seal(r.sign(1, ledger.Payment{To: dev(0), Amount: 5}))
 		require.EqualValues(r, clienttest.Opening+5, must(reader.Account(r.minute(), dev(0))).Balance)
-		r.pays(payer.NewWallet(ledger.DevKey(0), nil), client.Payment{To: shop, Amount: clienttest.Opening + 5})
+		r.pays(payer.NewWallet(ledger.DevKey(0), nil), client.Payment{To: shop, Amount: spendable + 5})
 	})
 }
 

@@ -76,7 +76,7 @@ func TestAnOmissionComesToLightAcrossARestartAndBehindAnEqualPaymentOut(t *testi
 		r.payEach(shop, 1)
 		_, cursor, _ := r.creditAll(r.connect(r.honest), shop, client.Cursor{}, "")
 		require.True(r, cursor.Known)
-		hidden := r.Seal(r.sign(1, ledger.Payment{To: shop, Amount: 70}), r.sign(9, ledger.Payment{To: dev(2), Amount: 70}))
+		hidden := r.Seal(r.sign(1, ledger.Payment{To: shop, Amount: 70}), r.sign(9, ledger.Payment{To: dev(2), Amount: 70 - leastFee}))
 		for range 2 { // with nothing after it, and with a payment out
 			_, _, err := r.creditAll(r.connect(r.omitting(hidden)), shop, cursor, "")
 			require.ErrorContains(r, err, "nonce 0 is missing")
@@ -292,7 +292,7 @@ func TestALongBacklogNeedsTenuresOnlyIfItsAccountEarnedFees(t *testing.T) {
 		r.payEach(producer, 6)
 		r.Seal(r.sign(1, ledger.Payment{To: shop, Amount: 1, Fee: 900}))
 		r.payEach(producer, 7, 8, 9, 10)
-		require.EqualValues(r, 940, must(r.connect(r.honest).Account(r.minute(), producer)).Balance)
+		require.EqualValues(r, 940-leastFee, must(r.connect(r.honest).Account(r.minute(), producer)).Balance)
 		amounts, _, err = r.creditAll(r.connect(r.Gateway(oneByOne)).HoldAtMost(2), producer, client.Cursor{}, "")
 		require.Equal(r, []any{[]uint64{6, 7, 8, 9, 10}, nil}, []any{amounts, err})
 	})

@@ -214,7 +214,7 @@ func TestOnlyAPaymentFromAnotherInTheAccountsCurrencyIsADeposit(t *testing.T) {
 }
 
 func TestOnlyAPaymentFromAnotherIsADepositEvenWithNoFee(t *testing.T) {
-	onPaper(t, func(r *rig) {
+	underPrices(t, ledger.NewestRuleVersion, 0, 0, func(r *rig) {
 		own := ledger.KeyOf(ledger.DevKey(0))
 		r.Seal(r.sign(0, ledger.Payment{To: own, Amount: 7}), r.sign(0, ledger.Payment{To: shop, Amount: 1, Nonce: 1}))
 		told, _, _ := r.activity(r.connect(r.honest), client.BlockCursor{}, own)

@@ -132,8 +132,10 @@ func TestARowThatLacksFundsIsPaidByItselfOnceTheyCome(t *testing.T) {
 	withRefs(t, func(r *rig) {
 		w := r.wallet(r.Gateway(beforeFirstPost(func() {
 			balance, nonce := r.Account(ledger.KeyOf(ledger.DevKey(0)))
-			r.Seal(r.sign(0, ledger.Payment{To: ledger.KeyOf(ledger.DevKey(1)), Amount: balance - 190*5, Nonce: nonce}))
-			time.AfterFunc(20*time.Second, func() { r.Seal(r.sign(1, ledger.Payment{To: ledger.KeyOf(ledger.DevKey(0)), Amount: 50})) })
+			r.Seal(r.sign(0, ledger.Payment{To: ledger.KeyOf(ledger.DevKey(1)), Amount: balance - 190*5 - (1+200)*leastFee - leastReserve, Nonce: nonce}))
+			time.AfterFunc(20*time.Second, func() {
+				r.Seal(r.sign(1, ledger.Payment{To: ledger.KeyOf(ledger.DevKey(0)), Amount: 10 * (5 + leastFee)}))
+			})
 		})))
 		r.paysAll(w, wages(0, 200))
 		require.Equal(r, map[ledger.TransferKind]int{ledger.Pay: 201, ledger.Bulk: 1, ledger.Skipped: 10}, r.kinds())

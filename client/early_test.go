@@ -189,7 +189,7 @@ func TestRetiredKeysCannotHaveAFirstPaymentMadeTwiceOrCostMore(t *testing.T) {
 	})
 	withRefs(t, func(r *rig) { // they raise the fee
 		forger := r.glimpsing(func(fork *clienttest.Network) { fork.SetPrices(1000, 0) })
-		require.Zero(r, r.pays(r.empty(forger, r.Gateway(r.away(nearTrip))), five).Transfer.Fee())
+		require.EqualValues(r, leastFee, r.pays(r.empty(forger, r.Gateway(r.away(nearTrip))), five).Transfer.Fee())
 	})
 	withRefs(t, func(r *rig) { // they raise the nonce, so that the early transfer may be confirmed after the ledger has forgotten another
 		forger := r.glimpsing(func(fork *clienttest.Network) { fork.Seal(r.paying(0, 0)) })

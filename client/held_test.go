@@ -52,7 +52,7 @@ func TestAShortReceiptIsCheckedAsAWhole(t *testing.T) {
 			if strings.HasSuffix(request.URL.Path, "/receipt") {
 				seen = append(seen, "fetched")
 			}
-			if request.Header.Get("Accept") != api.AcceptShortReceipt {
+			if !strings.HasPrefix(request.Header.Get("Accept"), api.AcceptShortReceipt) { // it may go on to name prices
 				return false
 			}
 			truth, reply := httptest.NewRecorder(), new(api.BatchReply)

@@ -157,7 +157,8 @@ func TestAChangeThatAnotherHasOvertakenIsRefusedOrRejected(t *testing.T) {
 			}
 			return false
 		})
-		rival = ledger.Payment{Kind: ledger.Rekey, To: dev(0), Approval: r.approved(firstKey, phone, ledger.Policy{}).Approval}.Sign(r.Genesis.ChainID(), ledger.DevKey(2))
+		approval := r.approved(firstKey, phone, ledger.Policy{}).Approval
+		rival = r.sign(2, ledger.Payment{Kind: ledger.Rekey, To: dev(0), Approval: approval, Fee: r.Genesis.Settings.Currencies().Of(0).RekeyFee(approval.Change())})
 		r.ends(r.send(r.connect(overtakes).NewWallet(ledger.DevKey(1), nil), late), client.Rejected, client.ReasonRefused)
 
 		late.Ref = ""
@@ -184,7 +185,10 @@ func TestCosignersOrderAPaymentFromAnAccountWhoseKeysHaveChanged(t *testing.T) {
 
 func TestOnlyAnOpenerOpensAnAccountOrAPocket(t *testing.T) {
 	withRefs(t, func(r *rig) {
-		r.SetSettings(func(s *ledger.Settings) { s.SetOpeners(0, []ledger.Key{dev(1)}) })
+		r.SetSettings(func(s *ledger.Settings) {
+			s.Reserve = 0 // which openers take the place of
+			s.SetOpeners(0, []ledger.Key{dev(1)})
+		})
 		customer, pocket := ledger.KeyOf(phone), &ledger.Pocket{Home: dev(0), Payee: shop, Takers: sole(cold)}
 		hold := client.Payment{Kind: ledger.Hold, Pocket: pocket, Amount: 5, HoldFor: time.Minute}
 		for _, p := range []client.Payment{{To: customer, Amount: 1000}, hold} {
@@ -201,7 +205,7 @@ func TestOnlyAnOpenerOpensAnAccountOrAPocket(t *testing.T) {
 		for _, o := range r.paysAll(r.firm(), []client.Payment{{Kind: ledger.Admit, To: customer}, {Kind: ledger.Admit, To: pocket.Address()}}) {
 			require.Zero(t, o.Transfer.Amount())
 		}
-		r.paysAll(r.empty(), []client.Payment{{To: customer, Amount: 1}, hold})
+		r.paysAll(r.empty(), []client.Payment{{To: customer, Amount: 1 + leastFee}, hold})
 		r.paysAll(r.connect(r.honest).NewWallet(phone, nil), []client.Payment{{To: shop, Amount: 1}})
 	})
 }

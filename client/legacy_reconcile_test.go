@@ -255,6 +255,9 @@ func TestAnOldProofGivesAPaidRefNoUnusedNonce(t *testing.T) {
 			r.pays(r.wallet(r.honest), order("rent", 250))
 			time.Sleep(time.Minute)
 			orders := []client.Payment{order("bread", 4), order("rent", 250)} // the first gets the nonce that rent has used
+			for i := range orders {
+				orders[i].Fee = leastFee // or an old proof would be refused for its prices
+			}
 			if !together {
 				require.Equal(r, client.Pending, r.send(d.start(liar), orders[0]).Status)
 				orders = orders[1:]

@@ -58,7 +58,7 @@ func TestAClientThatSawKeysRetireDoesNotBelieveTheirForger(t *testing.T) {
 		onPaper(t, func(r *rig) {
 			r.Seal()
 			r.handOver(1)
-			fork, forged := r.Fork(0), r.sign(1, ledger.Payment{To: shop, Amount: clienttest.Opening})
+			fork, forged := r.Fork(0), r.sign(1, ledger.Payment{To: shop, Amount: spendable})
 			for range emptyBlocks {
 				fork.Seal()
 			}
@@ -173,13 +173,13 @@ func TestAWalletPaysOnUnderLaterRulesThatKeepItsProofs(t *testing.T) {
 
 func TestAClientStopsAtOnceAtRulesThatItDoesNotKnow(t *testing.T) {
 	onBothPapers(t, func(r *rig) {
-		wallet := r.wallet(r.honest)
-		require.NoError(r, wallet.Prepare(r.minute()))
+		wallet, guesser := r.wallet(r.honest), r.connect(r.honest).NewWallet(ledger.DevKey(1), nil)
+		require.NoError(r, errors.Join(wallet.Prepare(r.minute()), guesser.Prepare(r.minute())))
 		r.SetSettings(func(s *ledger.Settings) { s.RuleVersion, s.More = 99, ledger.More("more") })
 		began := time.Now()
 		_, settingsErr := r.connect(r.honest).Settings(r.minute())
 		_, sendErr := r.wallet(r.honest).Send(r.minute(), five, client.Options{})
-		outcome := r.send(wallet, five)
+		outcome := r.send(wallet, client.Payment{To: shop, Amount: 5, Fee: leastFee})
 		require.Equal(r, client.Pending, outcome.Status)
 		require.Contains(r, outcome.Reason, "upgrade")
 		_, accountErr := r.connect(r.honest).Account(r.minute(), shop)
@@ -188,6 +188,9 @@ func TestAClientStopsAtOnceAtRulesThatItDoesNotKnow(t *testing.T) {
 			require.ErrorIs(r, err, ledger.ErrUnknownRules)
 		}
 		require.Zero(r, time.Since(began))
+
+		require.Contains(r, r.send(guesser, five).Reason, "upgrade")
+		require.Less(r, time.Since(began), 250*time.Millisecond, "a remembered fee is refused first, which costs one pause")
 	})
 }
 
@@ -278,7 +281,7 @@ func TestNoGatewayCanHideAChangeOfFeeFromAStatement(t *testing.T) {
 				return false
 			},
 		} {
-			require.Equal(r, []uint64{100, 10}, earned(r.Gateway(trick), r.honest), name)
+			require.Equal(r, []uint64{100 - leastFee, 10}, earned(r.Gateway(trick), r.honest), name)
 			_, err := r.connect(r.Gateway(trick)).Statement(r.minute(), producer, client.Period{})
 			require.Equal(r, trick != nil, errors.Is(err, context.DeadlineExceeded), "%s is refused, and not just found out by the books", name)
 		}
@@ -313,9 +316,15 @@ func TestADamagedCacheIsLearntAgainAndADamagedListIsRefused(t *testing.T) {
 }
 
 func TestAPaymentsBytesDoNotGrowWithTheNetworksAge(t *testing.T) {
+	for _, ruleVersion := range []uint32{ledger.FirstRuleVersion, ledger.NewestRuleVersion} {
+		bytesDoNotGrowWithAge(t, ruleVersion)
+	}
+}
+
+func bytesDoNotGrowWithAge(t *testing.T, ruleVersion uint32) {
 	signers := ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, 20)...)
 	synctest.Test(t, func(t *testing.T) {
-		network := clienttest.NewUnder(ledger.FirstRuleVersion, signers)
+		network := clienttest.NewPriced(ruleVersion, leastFee, leastReserve, signers)
 		r, file := &rig{T: t, Network: network, honest: network.Gateway(nil)}, filepath.Join(t.TempDir(), "signers")
 		// Each call starts an app, which pays twice and then reads what it was paid.
 		var first, next, reads [3]int
@@ -335,9 +344,11 @@ func TestAPaymentsBytesDoNotGrowWithTheNetworksAge(t *testing.T) {
 				}
 			})
 		}
+		r.Seal() // a claim of height 0 needs its exact nonce
 		use(0)
 		r.Age(100, 12, 10)
-		use(1) // it fetches every change of signers, once
+		r.SetSettings((*ledger.Settings).DropNotice) // which a genesis on paper has, and a real network drops with its change
+		use(1)                                       // it fetches every change of signers, once
 		use(2)
 		t.Logf("bytes on the first day, on catching up, and once up to date: first payment %v, next %v, reads %v", first, next, reads)
 		require.Less(r, next[2], next[0]*11/10)

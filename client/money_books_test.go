@@ -48,7 +48,7 @@ func TestMoneyThatWasSentToAnAddressBeforeItsCurrencyExistedIsNeverCredited(t *t
 		amounts, _ := r.deposits(c, court.Address(), client.Cursor{})
 		require.Equal(r, []uint64{40}, amounts)
 		require.Equal(r, "true, received +40, 0.40 MXN", books(must(c.Statement(r.minute(), court.Address(), client.Period{}))))
-		require.Equal(r, "true, sent -777, 999223 UNIT", books(must(c.Statement(r.minute(), dev(0), client.Period{}))))
+		require.Equal(r, "true, sent -778, 999222 UNIT", books(must(c.Statement(r.minute(), dev(0), client.Period{}))))
 		r.pays(r.walletOf(ledger.DevShared(1)), five)
 		r.pays(c.NewWallet(ledger.DevKey(0), store), client.Payment{Ref: "early", To: court.Address(), Amount: 777})
 	})
@@ -167,7 +167,7 @@ func TestNoGatewayCanHideARiseOfSupplyFromAStatement(t *testing.T) {
 func TestAProducerEarnsNothingFromAnotherCurrency(t *testing.T) {
 	withPesos(t, func(r *rig) {
 		producer := r.Genesis.Settings.Standing[0].Key
-		r.Seal(r.sign(0, ledger.Payment{To: producer, Amount: 1000, Fee: 3}), must(ana.Sign(r.Genesis.ChainID(), ledger.Payment{To: bo.Address(), Amount: 1, Fee: 50})))
+		r.Seal(r.sign(0, ledger.Payment{To: producer, Amount: 1000, Fee: 3 + leastFee}), must(ana.Sign(r.Genesis.ChainID(), ledger.Payment{To: bo.Address(), Amount: 1, Fee: 50})))
 		require.Equal(r, "true, received +1000, fees +3, 1003 UNIT", books(must(r.connect(r.honest).Statement(r.minute(), producer, client.Period{}))))
 	})
 }

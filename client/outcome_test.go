@@ -218,7 +218,7 @@ func TestABalanceIsProvenAndNoOlderThanWhatTheClientHasSeen(t *testing.T) {
 			r.Seal(transfer)
 			for _, c := range clients {
 				see(r, c, transfer)
-				require.EqualValues(r, clienttest.Opening-5, must(c.Account(r.minute(), dev(0))).Balance, name)
+				require.EqualValues(r, clienttest.Opening-5-leastFee, must(c.Account(r.minute(), dev(0))).Balance, name)
 			}
 			_, err := r.connect(r.saying(map[string]any{dev(0).String(): api.Account{Balance: 7}})).Account(r.minute(), dev(0))
 			require.ErrorContains(r, err, "without a proof")

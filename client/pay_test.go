@@ -534,7 +534,7 @@ func TestAPaidRefIsNeverRefusedForWhatItTook(t *testing.T) {
 	withRefs(t, func(r *rig) {
 		lagging := r.empty()
 		r.pays(lagging, invoice(0))
-		all := []client.Payment{order("all", clienttest.Opening-101), order(must(r.empty().NewRef(r.minute())), 1)}
+		all := []client.Payment{order("all", spendable-101-2*leastFee), order(must(r.empty().NewRef(r.minute())), 1)}
 		first := r.paysAll(r.empty(), all)
 		require.NoError(r, lagging.CheckStore(r.minute()))
 		for _, wallet := range []*client.Wallet{r.empty(), lagging} {

@@ -81,7 +81,7 @@ func TestAPayoutGoesOnOnlyWhileTheBalanceCoversWhatIsLeft(t *testing.T) {
 		parts := must(payout.Finish())
 		must(c.Submit(r.minute(), parts[:2], client.Options{}))
 		balance, _ := r.Account(ledger.KeyOf(ledger.DevKey(0)))
-		r.pays(r.wallet(r.honest), client.Payment{To: shop, Amount: balance - 5*uint64(parts[2].RowCount()) + 1})
+		r.pays(r.wallet(r.honest), client.Payment{To: shop, Amount: balance - (5+leastFee)*uint64(parts[2].RowCount()) - leastFee - leastReserve + 1})
 
 		outcomes, err := c.SubmitPayout(r.minute(), payout, client.Options{})
 		require.ErrorIs(r, err, client.ErrInsufficientFunds)

@@ -39,7 +39,7 @@ func TestABatchGetsThroughALimitOnSizeInAFewBlocks(t *testing.T) {
 			r.Interval = 2 * time.Second
 			transfers := make([]ledger.Transfer, 300)
 			for i := range transfers {
-				transfers[i] = ledger.Payment{To: ledger.Key{1}, Amount: 1, Nonce: uint64(i)}.Sign(r.Genesis.ChainID(), ledger.DevKey(1))
+				transfers[i] = r.sign(1, ledger.Payment{To: ledger.Key{1}, Amount: 1, Nonce: uint64(i)})
 			}
 			began := time.Now()
 			outcomes, err := r.connect(r.Gateway(limiting(8<<10, status, nil))).Submit(r.minute(), transfers, client.Options{})

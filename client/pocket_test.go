@@ -207,7 +207,7 @@ func TestAnExchangeIsRejectedWholeIfALookalikeUsesOneLegsNonce(t *testing.T) {
 	withPesos(t, func(r *rig) {
 		legs, other := r.legs(), *forShop
 		other.Number = 1
-		r.pays(r.wallet(r.honest), holdIn(&other, 1, time.Hour))
+		r.pays(r.wallet(r.honest), holdIn(&other, 1+leastFee, time.Hour))
 		cheap := legs[1].Payment()
 		cheap.Pocket, cheap.Amount = &other, 1
 		rival := must(ledger.NewTrade(r.Genesis.ChainID(), legs[0].Payment(), cheap))

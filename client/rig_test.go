@@ -28,6 +28,12 @@ type rig struct {
 	honest *clienttest.Gateway
 }
 
+// Every network charges, as real ones do. These are so low that a payment of 1 may open an account.
+const leastFee, leastReserve = 1, 1
+
+// spendable is the most that one payment can take from an opening balance.
+const spendable = clienttest.Opening - leastFee - leastReserve
+
 // shop is an account that is open, and pays nobody.
 var shop = dev(9)
 
@@ -64,13 +70,18 @@ func (r *rig) hasRefs() bool { return r.Genesis.Settings.Has(ledger.RefTransfers
 
 func under(t *testing.T, ruleVersion uint32, test func(*rig)) {
 	t.Helper()
+	underPrices(t, ruleVersion, leastFee, leastReserve, test)
+}
+
+func underPrices(t *testing.T, ruleVersion uint32, fee, reserve uint64, test func(*rig)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() {
 			if t.Failed() {
 				t.Log("under rule version", ruleVersion)
 			}
 		})
-		network := clienttest.NewUnder(ruleVersion, nil)
+		network := clienttest.NewPriced(ruleVersion, fee, reserve, nil)
 		test(&rig{T: t, Network: network, honest: network.Gateway(nil)})
 	})
 }
@@ -138,7 +149,9 @@ func (r *rig) pays(w *client.Wallet, p client.Payment) client.Outcome {
 	return outcome
 }
 
+// sign gives the payment at least the fee with which the network was founded.
 func (r *rig) sign(from uint64, p ledger.Payment) ledger.Transfer {
+	p.Fee = max(p.Fee, r.Genesis.Settings.MinFee)
 	return p.Sign(r.Genesis.ChainID(), ledger.DevKey(from))
 }
 

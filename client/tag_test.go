@@ -69,8 +69,11 @@ func TestAWalletPaysWithAClockTenMinutesWrong(t *testing.T) {
 			r.Skew = ahead
 			r.Seal() // so that the first proof has such a date too
 			stored, storeless := r.device().start(r.honest), r.wallet(r.honest)
+			require.WithinDuration(r, time.Now().Add(ahead), r.pays(r.connect(r.honest).NewWallet(ledger.DevKey(1), nil), five).Time, time.Second)
+
 			r.honest.Play(clienttest.Saying(map[string]any{"/present": api.NewProblem(api.CodeNotFound, "so only its clock says what is recent")}))
 			for _, wallet := range []*client.Wallet{stored, stored, storeless, storeless} {
+				wallet.LimitFee(leastFee) // since nothing shows it that the fee has not been lowered
 				require.WithinDuration(r, time.Now().Add(ahead), r.pays(wallet, five).Time, time.Second)
 			}
 		})

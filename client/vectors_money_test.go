@@ -325,7 +325,7 @@ func oddPolicyTransfers(chainID ledger.Hash) (odd []transferVector) {
 }
 
 func TestTheSharedMoneyVectorsPass(t *testing.T) {
-	onOldPaper(t, func(r *rig) {
+	underPrices(t, ledger.FirstRuleVersion, 0, 0, func(r *rig) { // the vectors list their own prices
 		v := r.moneyVectors()
 		requireSaved(r.T, moneyVectorsFile, v)
 		for _, policy := range v.BadPolicies {

@@ -116,7 +116,7 @@ func TestAWalletSignsNothingThatItCannotCover(t *testing.T) {
 func TestWhatAWalletHasSpentCountsUntilItsNextProof(t *testing.T) {
 	onBothPapers(t, func(r *rig) {
 		wallet := r.wallet(r.honest)
-		r.pays(wallet, order("", clienttest.Opening-5))
+		r.pays(wallet, order("", spendable-5-leastFee))
 		r.refuses(wallet, client.ErrInsufficientFunds.Error(), order("", 6))
 		r.pays(wallet, five)
 	})

@@ -70,6 +70,11 @@ func New(signers *ledgertest.Signers, empty ...ledger.Key) *Network {
 
 // NewUnder is New for any version of the rules.
 func NewUnder(ruleVersion uint32, signers *ledgertest.Signers, empty ...ledger.Key) *Network {
+	return NewPriced(ruleVersion, 0, 0, signers, empty...)
+}
+
+// NewPriced is NewUnder for a network with a least fee and a reserve.
+func NewPriced(ruleVersion uint32, minFee, reserve uint64, signers *ledgertest.Signers, empty ...ledger.Key) *Network {
 	if signers == nil {
 		signers = ledgertest.NewSigners(0, 1)
 	}
@@ -80,7 +85,9 @@ func NewUnder(ruleVersion uint32, signers *ledgertest.Signers, empty ...ledger.K
 	for _, key := range empty {
 		opening = append(opening, account{key: key})
 	}
-	return found(signers.Founding(ruleVersion), signers, opening)
+	genesis := signers.Founding(ruleVersion)
+	genesis.Settings.MinFee, genesis.Settings.Reserve = minFee, reserve
+	return found(genesis, signers, opening)
 }
 
 // Refound returns a new network that opens with the balances, nonces and fences after a block of this one.
