@@ -13,12 +13,12 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// A Journal is a Store that wants each named ref written down before its payment leaves, under rule version 4 too. No
+// A Journal is a Store that wants each payment written down before it leaves, under rule version 4 too. No
 // safety rests on that. It serves a program that lists what it has ordered, and a ref that Find then gives keeps its terms,
 // its fee and its deadline from run to run.
 type Journal interface {
 	Store
-	// Note is like Save. A record with no Ref is a later transfer for a payment that it already has.
+	// Note is like Save. A record with no Ref is of a payment that has none, or is a later transfer for one that it already has.
 	Note([]Record) error
 }
 
@@ -313,7 +313,7 @@ func (a *admission) price(o *order, place int, remembered bool) {
 	}
 }
 
-// noteRefs tells a Journal of the refs that it lacks. The caller holds w.mu.
+// noteRefs tells a Journal of the payments that it lacks. The caller holds w.mu.
 func (a *admission) noteRefs() error {
 	journal, isJournal := a.store.(Journal)
 	if !isJournal {
@@ -324,6 +324,9 @@ func (a *admission) noteRefs() error {
 		t := o.paying
 		if o.isUsed() && o.use.Transfer != nil && !o.use.Transfer.IsClose() {
 			t = o.use.Transfer
+		}
+		if t != nil && o.text == "" && !o.isUsed() {
+			records = append(records, Record{Transfer: t})
 		}
 		if t == nil || o.text == "" || o.isUsed() && o.use.Height == 0 || slices.Equal(t, o.noted) || slices.Equal(t, o.old) {
 			continue

@@ -6,7 +6,7 @@
 
 ## The choice
 
-Exit status 0 means that all which this machine has ordered under the name is proven unpayable, and that the name is closed. So each command leaves what it has ordered where `cancel` finds it: in the store, among the planned rows, or as an order's note. An id, `--ref` and `--all` choose from those, in every currency of the key.
+Exit status 0 means that all which this machine has ordered under the name is proven unpayable, and that the name is closed. So each command leaves what it has ordered where `cancel` finds it: in the store, among the planned rows, or as a copy of the order. An id, `--ref` and `--all` choose from those, in every currency of the key.
 
 | Question | Options | Chosen |
 |---|---|---|
@@ -15,8 +15,24 @@ Exit status 0 means that all which this machine has ordered under the name is pr
 | An order that has not begun | Close each row, or use up its nonce | The nonce, which the name's close takes anyway. At first `--all` closed the rows too, which made a postponed invoice unpayable |
 | An order that has begun, on a machine that did not draft it | | It fails, and says where to cancel it |
 
+## The second design: the closing code does not give the exit status
+
+Three testers in a row then found cases that the closing code had missed. Each time it saw nothing to close, and so succeeded. Our wrong guess was that the list of cases could be finished.
+
+Now nothing leaves before it is recorded, and `proveEnded` reads those records afresh and demands a proof for each. It takes only proofs from the closing code. A case that is missed is therefore a failure that names the transfer. The table in `TestCancelSucceedsOnlyIfNothingThatWasSignedCanTakeEffect` also runs the check with no closing at all, and demands that it fails.
+
+| Question | Options | Chosen |
+|---|---|---|
+| The record of an order | Its note, or a copy of its file | A copy, which is never removed. Notes exist to stop equal drafts, and four places dropped them with no proof. They also lay under the sender, who for a take or a seizure is not the signer |
+| The record of a freeze or a rekey | A ref of its own, or a record with none | None. A ref would change how freezes take turns |
+| A rekey whose transfer is closed | Succeed, or fail until the keys change | Fail. Whoever has seen the transfer can send its approval from another account, which the test does |
+| A payout whose name this machine does not know | Leave it out of `--ref`, or count it under every name | Count it, unless the name is a single payment's. The name's close ends it anyway if it has not begun |
+| A signature that cannot be recorded | Warn, or refuse | Refuse. A draft or a submit only warns, since it needs no wallet |
+
+One test of what may take effect, in `standing.go`, replaced five: `isUndecided`, `openAfter`, `closeInherited`, `openOrders` and `progressOf`. The closing code asks it too, so an error there would mislead both. It answers "may" unless it has a proof.
+
 ## The cost
 
-One least fee for each currency that the key holds, and one for each nonce up to an order's, to at most 32.
+One least fee for each currency that the key holds, and one for each nonce up to an order's, to at most 32. A freeze or a rekey now waits for one sync of the store, as a payment does, and fails on a full disk. The wallet keeps a copy of each order. The last check asks no gateway unless the book leaves something open.
 
-**Not covered:** rows that another machine has signed, and that a gateway holds. The ledger would have to check the name, which needs a new rule version.
+**Not covered:** freezes, rekeys and signatures that an earlier release made, since it recorded none. Nor rows that another machine has signed, and that a gateway holds. The ledger would have to check the name, which needs a new rule version.

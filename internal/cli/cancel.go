@@ -36,8 +36,10 @@ if all that it is asked for is proven rejected. A close costs the least fee, and
 is then never paid, from any machine. It looks at the key's accounts in all currencies,
 unless --from names one.
 
---all cancels all that this machine has ordered and that is still pending: payments,
-the rows of payouts, and orders for co-signers that it has drafted, signed or submitted.
+--all cancels all that this machine has ordered and that is still pending: payments, rows
+of payouts, freezes, and orders for co-signers that it has drafted, signed or submitted.
+No close ends a take, a seizure or the approval of a change of keys. While one of those
+can take effect, the command names it, says how to end it, and exits with 2.
 
 --ref takes a payment's ref, the name of a payout or a refund, or a link's memo. It
 cancels what this machine has ordered under that name, and closes the name, so that no
@@ -74,6 +76,9 @@ type cancellation struct {
 	// cannotClose says why the account could close nothing, and could pay nothing.
 	cannotClose string
 	unstopped   error // what it could not end
+	// These are for the last check: see proveEnded.
+	proven          *standing
+	hasEndedUnnoted bool
 }
 
 func (f *cancelFlags) cancel(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
@@ -108,7 +113,8 @@ func (f *cancelFlags) cancel(ctx context.Context, cmd *cobra.Command, c *client.
 	} else if err != nil {
 		return err
 	}
-	return f.conclude(cmd, done)
+	id := strings.Join(args, "")
+	return f.conclude(cmd, done, func() error { return f.proveEnded(ctx, c, known, done, id) })
 }
 
 // accountsWithOrders returns the key's accounts that have ordered what is to be cancelled, or else the one that --from names.
@@ -118,10 +124,14 @@ func (f *cancelFlags) accountsWithOrders(c *client.Client, named source, known c
 		return nil, err
 	}
 	all, earlier := f.inCurrencies(named, known, known.known), c.Genesis().Settings.Additions().Earlier.ChainID
+	orders, _ := readKept(c.Genesis().ChainID()) // the last check reports that
 	for _, account := range all {
+		hasOrder := slices.ContainsFunc(orders, func(o keptOrder) bool {
+			return o.needsNonceOf(account.address) && (f.all || slices.Contains(args, o.ID.String()))
+		})
 		folder := ring.Account(c.Genesis().ChainID(), account.address)
 		// The record of the network before a refounding is carried over only when the account is first opened.
-		if len(all) > 1 && (f.hasOrdered(c, folder, args) || earlier != ledger.Hash{} && len(args) == 0 && f.hasOrdered(c, folder.On(earlier), args)) {
+		if len(all) > 1 && (hasOrder || f.hasOrdered(c, folder, args) || earlier != ledger.Hash{} && len(args) == 0 && f.hasOrdered(c, folder.On(earlier), args)) {
 			accounts = append(accounts, account)
 		}
 	}
@@ -134,19 +144,17 @@ func (f *cancelFlags) accountsWithOrders(c *client.Client, named source, known c
 // hasOrdered is true too if the account's files are damaged, so that the cancellation reports that.
 func (f *cancelFlags) hasOrdered(c *client.Client, folder keyring.Account, args []string) bool {
 	records, err := client.ReadFileStore(folder.StorePath())
-	notes, unread := folder.Orders()
 	switch {
-	case unread != nil, err != nil && !errors.Is(err, fs.ErrNotExist):
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return true
 	case f.all:
 		planned, err := readPlanned(folder)
-		return len(records)+len(notes)+len(planned) > 0 || err != nil
+		return len(records)+len(planned) > 0 || folder.Drafted().Partial || err != nil
 	case f.ref != "":
 		found, err := readNamed(folder, f.ref, byRef(records))
 		return !found.isEmpty() || err != nil
 	}
-	return slices.ContainsFunc(notes, func(note keyring.OrderNote) bool { return note.ID.String() == args[0] }) ||
-		slices.ContainsFunc(records, func(r client.Record) bool { return r.Transfer.ID(c.Genesis().ChainID()).String() == args[0] })
+	return slices.ContainsFunc(records, func(r client.Record) bool { return r.Transfer.ID(c.Genesis().ChainID()).String() == args[0] })
 }
 
 // inCurrencies returns the accounts that --from may mean: one if it has @CODE, and otherwise its account in each currency.
@@ -201,6 +209,9 @@ func (f *cancelFlags) cancelEach(ctx context.Context, c *client.Client, accounts
 		default:
 			err = p.cancelByID(ctx, &d, args[0])
 		}
+		p.bookAfter(ctx)
+		d.proven = p.standing()
+		d.proven.takeOutcomes(d.outcomes)
 		if _ = p.store.Close(); err != nil { // each save was synced
 			return done, err
 		}
@@ -209,8 +220,8 @@ func (f *cancelFlags) cancelEach(ctx context.Context, c *client.Client, accounts
 	return done, nil
 }
 
-// conclude reports, and returns nil only if all is proven rejected.
-func (f *cancelFlags) conclude(cmd *cobra.Command, done []cancellation) error {
+// conclude reports, and returns nil only if all is proven rejected, and the last check passes.
+func (f *cancelFlags) conclude(cmd *cobra.Command, done []cancellation, lastCheck func() error) error {
 	var rows, all []client.Outcome
 	var unstopped error
 	for _, d := range done {
@@ -221,22 +232,32 @@ func (f *cancelFlags) conclude(cmd *cobra.Command, done []cancellation) error {
 	isPayout := len(all) > 0 && len(rows) > 0
 	if all = append(all, rows...); f.ref != "" && len(all) == 0 {
 		return fmt.Errorf("no gateway knows %s, so it cannot pay for a close. Only this machine will refuse the name %q", done[0].address.Address(), f.ref)
-	} else if err := f.report(cmd, done, f.all || isPayout || len(rows) > 1); err != nil {
-		return err
 	}
-	switch {
-	case unstopped != nil:
-		return exitError{unstopped, exitUndecided}
-	case slices.ContainsFunc(all, waitsForReconciling):
+	isUnknown := !f.all && len(all) == 0 // an order that no account of this key's could race
+	if !isUnknown {
+		if err := f.report(cmd, done, f.all || isPayout || len(rows) > 1); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(all, waitsForReconciling) && unstopped == nil {
 		return errMayBePaid
-	case slices.ContainsFunc(all, isPending):
-		return exitError{errors.New("it is still possible; run the same command again"), exitUndecided}
-	case isPayout && slices.ContainsFunc(rows, client.Outcome.Paid):
-		return fmt.Errorf("it is too late for the payments above: %q names a payout, refund or link, and they are confirmed", f.ref)
-	case slices.ContainsFunc(all, client.Outcome.Paid):
-		return errors.New("it is too late: the transfer is confirmed")
 	}
-	return nil
+	var tooLate error
+	switch {
+	case isPayout && slices.ContainsFunc(rows, client.Outcome.Paid):
+		tooLate = fmt.Errorf("it is too late for the payments above: %q names a payout, refund or link, and they are confirmed", f.ref)
+	case slices.ContainsFunc(all, client.Outcome.Paid):
+		tooLate = errors.New("it is too late: the transfer is confirmed")
+	case isUnknown:
+		tooLate = errors.New("that order can no longer take effect, but it may have; see `quillway status` with its id, or for a change of keys `quillway rekey show`")
+	}
+	if slices.ContainsFunc(all, isPending) {
+		unstopped = errors.Join(unstopped, errors.New("it is still possible; run the same command again"))
+	}
+	if err := errors.Join(unstopped, lastCheck()); err != nil {
+		return exitError{err, exitUndecided}
+	}
+	return tooLate
 }
 
 func isPending(o client.Outcome) bool { return o.Status == client.Pending }
@@ -312,10 +333,11 @@ func (p *payer) cancelByID(ctx context.Context, d *cancellation, id string) erro
 		}
 		return err
 	}
-	if orders, err := p.openOrders(ctx, func(note keyring.OrderNote) bool { return note.ID.String() == id }); err != nil {
-		return err
-	} else if len(orders) > 0 {
-		return p.endOrders(ctx, d, orders)
+	orders, _ := readKept(p.client.Genesis().ChainID()) // the last check reports that
+	if i := slices.IndexFunc(orders, func(o keptOrder) bool { return o.ID.String() == id }); i >= 0 && orders[i].needsNonceOf(p.Key()) {
+		return p.endOrders(ctx, d, orders[i:i+1])
+	} else if i >= 0 { // the last check says how to end it
+		return nil
 	}
 	if hash := new(ledger.Hash); hash.UnmarshalText([]byte(id)) == nil {
 		brief, cancel := context.WithTimeout(ctx, dryRunPatience)

@@ -14,40 +14,48 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// cancelAll ends the payments that are signed, those that wait for a number, and the orders for co-signers.
+// cancelAll ends the transfers that are signed, the rows that wait for a number, and the orders for co-signers.
 func (p *payer) cancelAll(ctx context.Context, d *cancellation) error {
-	open, err := p.openPayments(ctx)
-	if err != nil {
+	open, inherited, err := p.openRecords(ctx)
+	if isNeverPaid(err) { // it can close nothing
+		return nil
+	} else if err != nil {
 		return err
 	}
-	planned, unread := readPlanned(p.folder)
-	orders, err := p.openOrders(ctx, func(keyring.OrderNote) bool { return true })
-	d.unstopped = errors.Join(unread, err)
-	waiting := p.waitingAmong(planned)
+	planned, _ := readPlanned(p.folder) // the last check reports that
+	waiting, signed := waitingAmong(p.folder, planned), p.store.ByRef()
+	unsigned := slices.DeleteFunc(slices.Sorted(maps.Keys(waiting)), func(ref string) bool { return signed[ref] != nil })
+	orders := p.ownOrders(p.standing().mayConfirm)
+	begun := slices.DeleteFunc(slices.Clone(orders), func(o keptOrder) bool { return !p.standing().hasBegun(o) })
+	orders = slices.DeleteFunc(orders, p.standing().hasBegun)
 	if d.outcomes, err = p.CancelAll(ctx, open); err != nil {
 		return err
-	} else if err := p.closeInherited(ctx, d, open); err != nil {
-		return err
-	} else if err := p.closeUnused(ctx, d, slices.Sorted(maps.Keys(waiting))); err != nil {
+	} else if err := p.closeUnused(ctx, d, slices.Concat(inherited, unsigned)); err != nil {
 		return err
 	} else if err := p.endOrders(ctx, d, orders); err != nil {
 		return err
+	}
+	for _, o := range begun { // what they had paid before this run is no failure of its own
+		if err := p.closeRows(ctx, d, o); err != nil {
+			return err
+		}
 	}
 	if p.book == nil || slices.ContainsFunc(d.outcomes, isPending) { // the next run does the rest
 		return nil
 	} else if err := cmp.Or(p.endUnnotedOrders(ctx, d), p.endDisplaced(ctx, d, waiting)); err != nil {
 		return exitError{fmt.Errorf("not all is cancelled yet; run the same command again: %w", err), exitUndecided}
 	}
+	d.hasEndedUnnoted = true
 	return nil
 }
 
 // waitingAmong returns the numbered rows of the payouts that this machine pays in turn. A draft's rows are its order's to end.
-func (p *payer) waitingAmong(planned map[string]ledger.Transfer) map[string]ledger.Transfer {
+func waitingAmong(folder keyring.Account, planned map[string]ledger.Transfer) map[string]ledger.Transfer {
 	isInTurn, waiting := map[string]bool{}, map[string]ledger.Transfer{}
 	for ref, t := range planned {
 		name, isNumbered := payout.NameOf(ref, t)
 		if _, isKnown := isInTurn[name]; isNumbered && !isKnown {
-			marked, err := p.folder.GivenRef(inTurnMark(name))
+			marked, err := folder.GivenRef(inTurnMark(name))
 			isInTurn[name] = marked != "" || err != nil
 		}
 		if isNumbered && isInTurn[name] {
@@ -57,14 +65,22 @@ func (p *payer) waitingAmong(planned map[string]ledger.Transfer) map[string]ledg
 	return waiting
 }
 
-// closeUnused closes those of some refs that this machine has not signed, and that the book lacks.
+// closeUnused closes those of some refs that the book lacks, and that this run has no outcome for.
 func (p *payer) closeUnused(ctx context.Context, d *cancellation, refs []string) error {
-	refs = slices.DeleteFunc(slices.Clone(refs), func(ref string) bool {
-		signed, _ := p.store.Find(ref) // it never fails
-		_, isUsed := p.book.refs().Use(ref)
-		return signed != nil || isUsed
-	})
 	if len(refs) == 0 || p.book == nil {
+		return nil
+	}
+	book, isRaced := p.bookAfter(ctx), map[ledger.Ref]bool{}
+	for _, o := range d.outcomes {
+		if o.Transfer != nil {
+			isRaced[o.Transfer.Ref()] = true
+		}
+	}
+	refs = slices.DeleteFunc(slices.Clone(refs), func(ref string) bool {
+		_, isUsed := book.Use(ref)
+		return isUsed || isRaced[ledger.NamedRef(p.Key(), ref)]
+	})
+	if len(refs) == 0 {
 		return nil
 	}
 	closed, err := p.CloseRefs(ctx, client.ReasonCancelled, refs...)
@@ -92,39 +108,4 @@ func (p *payer) endUnnotedOrders(ctx context.Context, d *cancellation) error {
 		return p.closeUnused(ctx, d, drafted.Refs)
 	}
 	return nil
-}
-
-// closeInherited closes the refs of payments that were pending when the earlier network ended, and that have not been signed again here.
-func (p *payer) closeInherited(ctx context.Context, d *cancellation, signedAgain []ledger.Transfer) error {
-	if p.earlier == "" || p.book == nil {
-		return nil
-	}
-	isClosed := map[ledger.Ref]bool{}
-	for _, t := range signedAgain {
-		isClosed[t.Ref()] = true
-	}
-	isTakenEarlier := map[uint64]bool{} // by a transfer with no ref, which is either the payment or its end
-	for _, e := range p.book.byID {
-		if e.Height == 0 {
-			isTakenEarlier[e.Transfer.SignedNonce()] = true
-		}
-	}
-	var refs []string
-	genesis := p.client.Genesis()
-	for text, t := range p.signedByRef() {
-		ref := ledger.NamedRef(p.Key(), text)
-		isOpen := t.Ref() == ref
-		if nonce := t.SignedNonce(); !t.HasRef() { // from below rule version 4, so its last height is of the earlier network
-			isOpen = !isTakenEarlier[nonce] && (nonce >= p.book.Unread || p.guarded.NeverPaid(text)) && !t.ExpiredAt(genesis.Settings.Additions().Earlier.Height+1)
-		}
-		if _, isUsed := p.book.ByRef[ref]; isOpen && !isUsed && !isClosed[ref] && t.To() != t.From() && !t.IsSignedFor(genesis.ChainID()) {
-			refs = append(refs, text)
-		}
-	}
-	if slices.Sort(refs); len(refs) == 0 {
-		return nil
-	}
-	closed, err := p.CloseRefs(ctx, client.ReasonCancelled, refs...)
-	d.outcomes = append(d.outcomes, closed...)
-	return err
 }

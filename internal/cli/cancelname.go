@@ -161,7 +161,9 @@ func (p *payer) closeName(ctx context.Context, d *cancellation, name string, fou
 			d.outcomes = append(withoutRowsIn(paid, d.outcomes, name, found), paid...)
 		}
 	}
-	if !slices.ContainsFunc(found.planned, func(ref string) bool { _, isUsed := book.Use(ref); return isUsed }) {
+	isUsed := func(ref string) bool { _, isUsed := book.Use(ref); return isUsed }
+	hasBegun := func(o keptOrder) bool { return o.Payout == name && p.standing().hasBegun(o) }
+	if !slices.ContainsFunc(found.planned, isUsed) && len(p.ownOrders(hasBegun)) == 0 {
 		return nil
 	}
 	return p.closeUnused(ctx, d, found.planned)

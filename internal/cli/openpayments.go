@@ -9,55 +9,57 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// openPayments returns one transfer for each stored payment to another account that could still be made.
-func (p *payer) openPayments(ctx context.Context) (open []ledger.Transfer, _ error) {
+// withTexts gives each of a store's transfers the text of its payment's ref, if that has one.
+func withTexts(transfers []ledger.Transfer, byRef map[string]ledger.Transfer) []client.Record {
+	texts := make(map[string]string, len(byRef))
+	for text, t := range byRef {
+		texts[paymentOf(t)] = text
+	}
+	records := make([]client.Record, len(transfers))
+	for i, t := range transfers {
+		records[i] = client.Record{Ref: texts[paymentOf(t)], Transfer: t}
+	}
+	return records
+}
+
+// openRecords returns one transfer for each order in the store that could still take effect. For one that was signed only on the
+// network before a refounding, it returns the ref.
+func (p *payer) openRecords(ctx context.Context) (open []ledger.Transfer, inherited []string, _ error) {
 	book, err := p.readBook(ctx)
 	if err != nil {
-		return nil, err
-	} else if book == nil {
+		return nil, nil, err
+	}
+	s := p.standing()
+	if book == nil {
 		account, err := p.client.Account(ctx, p.Key())
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		return p.openAfter(account)
-	}
-	texts := map[string]string{} // by payment
-	for text, t := range p.signedByRef() {
-		texts[paymentOf(t)] = text
+		s.takeAccount(account)
 	}
 	signed, err := p.store.Since(0)
 	seen := map[string]bool{}
-	for _, t := range signed {
-		text := texts[paymentOf(t)]
-		name := paymentOf(t)
-		if text != "" {
-			name = ledger.NamedRef(p.Key(), text).String()
+	for _, r := range withTexts(signed, p.signedByRef()) {
+		name := paymentOf(r.Transfer)
+		if r.Ref != "" {
+			name = s.refOf(r).String()
 		}
-		if !seen[name] && t.To() != t.From() && p.isUndecided(book, text, t) && t.IsSignedFor(p.client.Genesis().ChainID()) {
-			open, seen[name] = append(open, t), true
+		switch {
+		case seen[name] || !s.mayPay(r):
+		case s.isInherited(r.Transfer):
+			inherited = append(inherited, r.Ref)
+		default:
+			open, seen[name] = append(open, r.Transfer), true
 		}
 	}
-	return open, err
+	inherited = slices.DeleteFunc(inherited, func(ref string) bool { return seen[ledger.NamedRef(p.Key(), ref).String()] })
+	return open, slices.Compact(slices.Sorted(slices.Values(inherited))), err
 }
 
-// paymentOf is the same for all the transfers that were signed for one payment.
-func paymentOf(t ledger.Transfer) string {
-	if t.HasRef() {
-		return t.Ref().String()
-	}
-	return fmt.Sprint(t.SignedNonce(), t.Tag())
-}
-
-// openAfter is openPayments below rule version 4.
-func (p *payer) openAfter(account client.Account) ([]ledger.Transfer, error) {
-	signed, err := p.store.Since(account.Nonce)
-	seen := map[string]bool{}
-	return slices.DeleteFunc(signed, func(t ledger.Transfer) bool {
-		payment := paymentOf(t)
-		isLeftOut := seen[payment] || t.To() == t.From() || t.ExpiredAt(account.Height+1)
-		seen[payment] = seen[payment] || !isLeftOut
-		return isLeftOut
-	}), err
+// openPayments returns those of openRecords that could be a row of a file, or hold one up.
+func (p *payer) openPayments(ctx context.Context) ([]ledger.Transfer, error) {
+	open, _, err := p.openRecords(ctx)
+	return slices.DeleteFunc(open, func(t ledger.Transfer) bool { return t.To() == t.From() || t.HasRef() && !t.Ref().IsNamed() }), err
 }
 
 // listPayments gives the first few of some payments, each on a new line.

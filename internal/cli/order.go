@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -66,9 +65,7 @@ func (f *sendFlags) saveOrder(ctx context.Context, cmd *cobra.Command, c *client
 			return err
 		}
 	}
-	if err := writeDocument(f.order, encodeOrder(order)); errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s exists, and may be an order that is still valid; choose another --order", f.order)
-	} else if err != nil {
+	if err := writeDraft(cmd, f.order, order, ""); err != nil {
 		return err
 	}
 	warnIfUnnoted(cmd, tracked.drafted())
@@ -276,7 +273,6 @@ soon. Otherwise whoever signs last could wait for the rate to move. Offline, giv
 			if err := signOrder(order, maySign(order.preview()[0]), keys); err != nil {
 				return err
 			}
-			warnIfUnnoted(cmd, track(order).signing())
 			out = cmp.Or(out, fmt.Sprintf("%s-%s.order", order.ID().Short(), ledger.LeafHash(encodeOrder(order)).Short()))
 			if err := writeDocument(out, encodeOrder(order)); err != nil {
 				return err
@@ -308,12 +304,7 @@ func signOrder(order cosigned, maySign []ledger.Key, names []string) error {
 	if len(signers) == 0 {
 		return errors.New("you hold none of the keys that have yet to sign; name one with --key if it is kept elsewhere")
 	}
-	for _, signer := range signers {
-		if err := order.Sign(signer); err != nil {
-			return err
-		}
-	}
-	return nil
+	return signKept(order, signers)
 }
 
 func newSubmitOrderCommand() *cobra.Command {
@@ -348,7 +339,8 @@ It needs no key. An order is confirmed at most once, so running this again is sa
 				}
 			}
 			tracked := track(order)
-			warnIfUnnoted(cmd, tracked.submitting())
+			_, unkept := keepOrder(order, keyring.KeptOrder{})
+			warnIfUnnoted(cmd, cmp.Or(unkept, tracked.submitting()))
 			outcomes, err := c.Submit(ctx, transfers, client.Options{Wait: wait})
 			if err != nil {
 				return err

@@ -12,6 +12,8 @@ import (
 // A cosigned is a file that collects signatures.
 type cosigned interface {
 	json.Marshaler
+	ChainID() ledger.Hash
+	ID() ledger.Hash
 	Signers() []ledger.Key
 	Missing() int
 	Sign(signer crypto.Signer) error
@@ -21,8 +23,6 @@ type cosigned interface {
 type orderFile interface {
 	cosigned
 	json.Unmarshaler
-	ChainID() ledger.Hash
-	ID() ledger.Hash
 	preview() []ledger.Transfer
 	finish() ([]ledger.Transfer, error)
 	merge(other orderFile) error

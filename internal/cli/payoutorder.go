@@ -6,7 +6,6 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -54,14 +54,8 @@ func (r *payoutRun) draft(ctx context.Context, cmd *cobra.Command) error {
 	} else if err := r.notePlanned(ctx, order); err != nil {
 		return err
 	}
-	file, tracked := r.flags.order, track(payoutOrder{order})
-	tracked.Payout = r.read.Name
-	if err := tracked.note(); err != nil {
-		return err
-	} else if err := writeDocument(file, encodeOrder(order)); errors.Is(err, fs.ErrExist) {
-		tracked.folder.ForgetOrder(tracked.ID)
-		return fmt.Errorf("%s exists, and may be an order that is still valid; choose another --order", file)
-	} else if err != nil {
+	file := r.flags.order
+	if err := writeDraft(cmd, file, order, r.read.Name); err != nil {
 		return err
 	}
 	return showOrder(cmd, r.flags.asJSON, payoutOrder{order}, currenciesOf(ctx, r.client),
@@ -192,8 +186,8 @@ func submitPayout(ctx context.Context, cmd *cobra.Command, c *client.Client, ord
 			return err
 		}
 	}
-	tracked := track(order)
-	warnIfUnnoted(cmd, tracked.submitting())
+	_, unkept := keepOrder(order, keyring.KeptOrder{})
+	warnIfUnnoted(cmd, unkept)
 	outcomes, stopped := c.SubmitPayout(ctx, order.Payout, client.Options{Wait: wait})
 	if outcomes == nil || errors.Is(stopped, client.ErrNeedsPass) && !outcomes[0].Paid() { // it has sent nothing
 		return stopped
@@ -224,9 +218,6 @@ func submitPayout(ctx context.Context, cmd *cobra.Command, c *client.Client, ord
 	}
 	if err := show(cmd, asJSON, report, "%s%d paid, %d skipped, %d pending, %d rejected.\n", text, report.Paid, len(report.Skipped), report.Pending, report.Rejected); err != nil {
 		return exitError{err, exitUndecided}
-	}
-	if report.Pending == 0 {
-		tracked.end(outcomes[0], client.Confirmed)
 	}
 	switch {
 	case stopped != nil:

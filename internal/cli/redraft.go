@@ -2,10 +2,9 @@ package cli
 
 import (
 	"fmt"
-	"slices"
+	"strconv"
+	"strings"
 	"time"
-
-	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/keyring"
@@ -16,7 +15,8 @@ import (
 // not stop next week's equal order.
 const draftsCountFor = 2 * client.OrderLifetime
 
-// A trackedOrder is an order, and where this wallet notes it until it has shown the order's end.
+// A trackedOrder is an order, and where this wallet notes it until it has shown the order's end. A payout needs no note: its
+// rows have refs, so an equal one pays nothing twice.
 type trackedOrder struct {
 	keyring.OrderNote
 	folder     keyring.Account
@@ -27,10 +27,7 @@ type trackedOrder struct {
 func track(order orderFile) trackedOrder {
 	legs := order.preview()
 	first := legs[0]
-	note := keyring.OrderNote{ID: order.ID(), Nonce: first.SignedNonce(), At: time.Now(), ValidUntil: first.ValidUntil(), DeadlineMillis: first.DeadlineMillis()}
-	if first.IsBulk() {
-		note.Terms, note.Parts, legs = unequalTerms(note.ID), len(legs), nil // its rows have refs, so an equal one pays nothing twice
-	}
+	note := keyring.OrderNote{ID: order.ID(), Nonce: first.SignedNonce(), At: time.Now()}
 	for _, t := range legs {
 		to := t.To()
 		if t.Kind() == ledger.Hold {
@@ -42,8 +39,12 @@ func track(order orderFile) trackedOrder {
 	return trackedOrder{note, ring.Account(order.ChainID(), first.From()), err, len(legs) > 1}
 }
 
-// unequalTerms are those of a note that is only for `cancel` to find.
-func unequalTerms(id ledger.Hash) string { return fmt.Sprint("only ", id) }
+// kindIn returns the kind of the first transfer in a note's terms, or 0.
+func kindIn(terms string) ledger.TransferKind {
+	number, _, _ := strings.Cut(terms, " ")
+	kind, _ := strconv.ParseUint(number, 10, 8)
+	return ledger.TransferKind(kind)
+}
 
 func (o trackedOrder) notes() ([]keyring.OrderNote, error) {
 	if o.noFolder != nil {
@@ -57,13 +58,6 @@ func (o trackedOrder) note() error {
 		return o.noFolder
 	}
 	return o.folder.NoteOrder(o.OrderNote)
-}
-
-// warnIfUnnoted does not stop the command, since anyone may draft or submit an order, even with no wallet.
-func warnIfUnnoted(cmd *cobra.Command, err error) {
-	if err != nil {
-		cmd.PrintErrf("This machine cannot note the order, and so can neither cancel it nor stop an equal one: %v\n", err)
-	}
 }
 
 // refuseRedraft fails if an equal order may have been paid with no word here, unless the user has chosen this one's nonce.
@@ -100,27 +94,8 @@ func (o trackedOrder) drafted() error {
 	return err
 }
 
-// earlier returns the note that this very order has, if it has one.
-func (o trackedOrder) earlier() (note keyring.OrderNote, isNoted bool) {
-	notes, _ := o.notes() // the next draft reports that
-	if i := slices.IndexFunc(notes, func(note keyring.OrderNote) bool { return note.ID == o.ID }); i >= 0 {
-		return notes[i], true
-	}
-	return note, false
-}
-
-// signing notes an order that this machine may never see again, and so it stops no equal draft.
-func (o trackedOrder) signing() error {
-	if _, isNoted := o.earlier(); isNoted {
-		return nil
-	}
-	o.Terms = unequalTerms(o.ID)
-	return o.note()
-}
-
 func (o trackedOrder) submitting() error {
-	earlier, _ := o.earlier()
-	o.IsSubmitted, o.Payout = true, earlier.Payout
+	o.IsSubmitted = true
 	return o.note()
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -136,9 +135,7 @@ func (f *rekeyFlags) rekey(ctx context.Context, cmd *cobra.Command, c *client.Cl
 		}
 	}
 	if f.order != "" {
-		if err := writeDocument(f.order, encodeOrder(order)); errors.Is(err, fs.ErrExist) {
-			return fmt.Errorf("%s exists; choose another --order", f.order)
-		} else if err != nil {
+		if err := writeDraft(cmd, f.order, order, ""); err != nil {
 			return err
 		}
 		return showKeyOrder(cmd, f.asJSON, order, fmt.Sprintf("\nNothing has been sent. Give %s to the master's keys, for `quillway rekey sign`.\n", f.order))
@@ -150,7 +147,7 @@ func (f *rekeyFlags) rekey(ctx context.Context, cmd *cobra.Command, c *client.Cl
 	if err != nil {
 		return err
 	}
-	for _, signer := range signers {
+	for _, signer := range signers { // the approval leaves only in a transfer, and sendRekey keeps it first
 		if err := order.Sign(signer); err != nil {
 			return err
 		}
@@ -241,7 +238,14 @@ func (f *sendFlags) sendRekey(ctx context.Context, cmd *cobra.Command, c *client
 	defer p.store.Close()
 	p.ShareKey()
 	payment := client.Payment{Kind: ledger.Rekey, Approval: approval, Memo: []byte(f.memo)}
+	undo, err := keepOrder(order, keyring.KeptOrder{Keys: append(order.Signers(), from.address)})
+	if err != nil {
+		return err
+	}
 	outcomes, err := p.confirm(ctx, []client.Payment{payment}, nil, client.Options{Wait: f.wait})
+	if err != nil { // it has not left
+		undo()
+	}
 	_ = p.store.Close() // each save was synced
 	if err != nil || outcomes[0].Status == client.Rejected {
 		if done, waitErr := f.showIfInEffect(ctx, cmd, c, change, order.Approver()); done { // an earlier run sent it
