@@ -25,7 +25,7 @@ The first idea was one limit of 2 s at the moment of the pledge. But a backlog i
 Going only by when the proposal came has the opposite fault: a signer that was paused while it checked would pledge ten minutes later. So there are two limits, of one grace for the proposal and three for the check.
 
 That leaves clocks. With 35% of the weight an hour fast and 30% away, the fast signers hear only 35% that disagree, and refuse every block that has a short payment. A steady stream of tills would stop the chain for good.
-So after a lap of failed turns, the producer leaves out whatever a quorum might refuse. Such a network then makes a block in each lap, until its clocks are mended. These cases were reasoned, and are tested on the rules alone; no drill has skewed clocks.
+So after a lap of failed turns, the producer leaves out whatever a quorum might refuse. Such a network then made a block in each lap, [which is mended](bugs/fast-clocks-slowed-the-chain.md). These cases were reasoned, and are tested on the rules alone; no drill has skewed clocks.
 
 ## Dates that run ahead
 

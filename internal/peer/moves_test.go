@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/frames"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -377,4 +378,15 @@ func TestAThiefsRecordIsNeverTheLastWord(t *testing.T) {
 			require.Equal(t, "198.51.100.1:7", stayed.addressOf(1))
 		})
 	}
+}
+
+func TestMembersThatAllMoveAtOnceFindEachOther(t *testing.T) {
+	if knownbug.Expect(t, "neither knows where the other is") {
+		return
+	}
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		a, b := w.start(0, "198.51.100.1:7"), w.start(1, "198.51.100.2:7")
+		time.Sleep(10 * time.Minute)
+		require.Contains(t, a.Connected(), b.key, "neither knows where the other is")
+	})
 }

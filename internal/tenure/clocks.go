@@ -60,12 +60,23 @@ func (m *Machine) onClock(from ledger.Key, c *Clock) {
 	}
 }
 
+// noteDate keeps the most by which signed dates have been ahead of this node's clock, since they last suited it. A producer that
+// starts has no reading of the signers that are down, and takes them to have reached those dates. That can keep dates as far
+// ahead as they were, and never takes them further.
+func (m *Machine) noteDate() {
+	if lead := m.tip.Time().Sub(m.parentAt); lead > m.timing.Drift {
+		m.datesLead = max(m.datesLead, lead)
+	} else {
+		m.datesLead = 0
+	}
+}
+
 func overSixtyPercent(weight, total uint64) bool { return 10*weight > 6*total }
 func moreThanMayLie(weight, total uint64) bool   { return 10*weight >= 4*total }
 
 // clockOffset returns the latest time that enough of the weight has reached, as an offset from this node's
 // clock. A signer that has reported nothing is taken to have the offset unheard. One that is out of reach, if it counts,
-// has still reached what it reported, but holds no date back.
+// has still reached what it reported, or else the signed dates, but holds no date back.
 //
 // A signer forgets old readings, or one from a clock that was once ahead could help liars for good. A producer keeps them,
 // since signers say no more once its dates suit them.
@@ -85,6 +96,9 @@ func (m *Machine) clockOffset(enough func(weight, total uint64) bool, absentCoun
 			clocks[i].weight = s.Weight
 		}
 		clocks[i].offset = unheard
+		if !present {
+			clocks[i].offset = m.datesLead
+		}
 		if r, heard := m.clocks[s.Key]; heard && (m.role == Producer || m.now.Sub(r.heardAt) <= m.timing.Memory) {
 			clocks[i].offset = r.said.Add(m.now.Sub(r.heardAt)).Sub(m.now)
 		}

@@ -186,7 +186,20 @@ func TestASlowProducerKeepsRightDatesWhenARightSignerGoes(t *testing.T) {
 	}
 }
 
-// The producer and signer 1 are an hour slow. Signer 0, which is right, went before the producer started.
+// Signer 0 went before the producer started, and signers 2 and 3 are an hour ahead of it.
+func TestAProducerTakesASignerThatIsDownToHaveReachedTheSignedDatesAndNoMore(t *testing.T) {
+	for tipAhead, dated := range map[time.Duration]time.Duration{time.Hour: time.Hour, 10 * time.Second: 10 * time.Second, drift: 0, 2 * time.Hour: time.Hour} {
+		s := newSubject(t, tenure.Producer, withTipAhead(tipAhead))
+		s.comeBack()
+		s.step(tenure.Disconnected{Peer: s.signer(0)})
+		s.hearsClocks(time.Hour, 2, 3)
+		s.askForTurn(0, 1, 2, 3)
+		s.wait(2 * blockInterval)
+		require.Equal(t, dated, asked[tenure.Seal](s)[0].ClockOffset, tipAhead)
+	}
+}
+
+// The producer and signer 1 are an hour slow. Signer 0, which is right, went before the producer started, and the last date is old.
 func TestASlowProducerThatStartsWhileARightSignerIsDownGivesRightDates(t *testing.T) {
 	if knownbug.Expect(t, "the date is old") {
 		return

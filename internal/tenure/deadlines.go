@@ -42,15 +42,16 @@ func (m *Machine) refusesOverdue(b *block) bool {
 	return isOverdue
 }
 
-// leastDeadline keeps deadlines from stopping the chain. If a whole lap of turns has failed, signers may be refusing each
-// block as overdue, because they are slow or their clocks disagree. The next block then takes only deadlines that a quorum's
-// clocks will not have reached by the end of its turn. Otherwise it is 0.
+// leastDeadline keeps deadlines from stopping the chain. Signers may refuse each block as overdue, because they are slow or their
+// clocks disagree. The next block then takes only deadlines that a quorum's clocks will not have reached by the end of its turn.
+// That is once a whole lap of turns has failed, or at once if the quorum needs fast signers that too few can correct. Otherwise it is 0.
 func (m *Machine) leastDeadline() uint64 {
-	if !m.lapFailed() {
-		return 0
-	}
 	absent := m.absentWeight()
 	latest := m.clockOffset(func(weight, total uint64) bool { return !m.signers().IsQuorum(total - absent - weight) }, false, 0)
+	uncorrected := m.clockOffset(func(weight, total uint64) bool { return overSixtyPercent(absent+weight, total) }, false, 0)
+	if !m.lapFailed() && min(latest, uncorrected) <= m.deadlineGrace() {
+		return 0
+	}
 	return uint64(m.now.Add(latest + m.pacemaker.stretched(m.timing.Slack) - m.deadlineGrace()).UnixMilli())
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -92,4 +93,31 @@ func TestAfterALapOfFailuresAProducerTakesNoDeadlineThatAQuorumCouldRefuse(t *te
 			require.WithinDuration(t, s.now.Add(c.ahead), time.UnixMilli(int64(least)), time.Minute, name)
 		}
 	}
+}
+
+func TestAProducerLosesNoTurnToFastSignersThatTooFewCanCorrect(t *testing.T) {
+	for fast, leavesOut := range map[uint64]bool{35: true, 30: false} {
+		s := newSubject(t, tenure.Producer, withWeights(30, fast, 20, 50-fast))
+		s.comeBack()
+		s.hearsClocks(time.Hour, 1)
+		s.askForTurn(0, 0, 1, 2, 3)
+		s.step(tenure.Disconnected{Peer: s.signer(0)})
+		s.wait(blockInterval)
+		seal := asked[tenure.Seal](s)[0]
+		require.Equal(t, leavesOut, seal.LeastDeadlineMillis > uint64(s.now.Add(time.Hour-time.Minute).UnixMilli()), fast)
+		require.Equal(t, leavesOut, seal.LeastDeadlineMillis > 0, fast)
+	}
+}
+
+// This signer is an hour fast, as is signer 1, and signer 3 is away. To it, the one right clock may as well be a liar's.
+func TestAShortPaymentIsMadeThoughTheQuorumNeedsFastSignersThatTooFewCanCorrect(t *testing.T) {
+	if knownbug.Expect(t, "the payment expires") {
+		return
+	}
+	s := activeSigner(t)
+	s.step(tenure.Disconnected{Peer: s.signer(3)})
+	head := s.offerDue(time.Hour-7*time.Second, 0)
+	s.hearsClocks(0, 1)
+	s.hearsClocks(-time.Hour, 2)
+	require.True(t, s.voted(ledger.KindPledge, head), "the payment expires")
 }

@@ -39,12 +39,65 @@ func TestAWipedSignerCastsNoSecondVoteAfterAChangeOfSettings(t *testing.T) {
 
 // It does not wait, since the new set may need its vote.
 func TestAWipedSignerCastsNoSecondVoteAfterAChangeOfSigners(t *testing.T) {
-	if knownbug.Expect(t, "it pledged twice") {
-		return
-	}
-	wipedBeforeASwitch(t, func(s *subject, head ledger.Head) ledger.Head {
+	s := wipedBeforeASwitch(t, func(s *subject, head ledger.Head) ledger.Head {
 		head.SetSwitch(s.signers.Approve(s.chainID, 1, reweighed(s), s.config.Tip.Settings))
 		s.signers.Set = head.Switch.Signers
 		return head
 	})
+	s.requireFenceOfTwoRungs()
+}
+
+// pledgesIn reports whether the signer pledges for a new block in some turn of the present epoch.
+func (s *subject) pledgesIn(turn ledger.Turn) bool {
+	p := s.inEpoch(0)
+	p.Mandate.Turn = turn
+	p.Mandate.Certificate = s.certify(p.Mandate.Statement())
+	p.Head.Turn, p.Head.Mandate = turn, new(p.Mandate)
+	p.Head.Extras = p.Head.HashExtras()
+	s.effects = nil
+	s.offer(s.signedBy(producerKey, p))
+	return len(s.heights(ledger.KindPledge)) > 0
+}
+
+func (s *subject) requireFenceOfTwoRungs() {
+	s.requirePhase(tenure.Active)
+	for _, turn := range []ledger.Turn{won.Turn, won.Turn.HandOff(), won.Turn.OnRung(1), won.Turn.OnRung(2)} {
+		require.False(s.t, s.pledgesIn(turn), "turn %s", turn)
+	}
+	require.True(s.t, s.pledgesIn(won.Turn.OnRung(2).HandOff()), "the set may need it")
+}
+
+func (s *subject) slowing(head ledger.Head) ledger.Head {
+	slower := *s.config.Tip.Settings
+	slower.SetPace(ledger.Pace{IntervalMillis: 2000})
+	head.SetSwitch(&ledger.Switch{Epoch: 1, Settings: &slower})
+	return head
+}
+
+// losesVotesAfterBlocksSlowDown has the signer come back just after such a switch, and sit one block out.
+func (s *subject) losesVotesAfterBlocksSlowDown() {
+	s.advance(s.slowing(s.block(0)), 1, 2, 3)
+	s.config.Record, s.config.FormerReach = tenure.VoteRecord{Lost: true}, func() uint64 { return quickWindow }
+	s.restart()
+	s.step(tenure.Anchored{Settled: true})
+	s.answers(tenure.Status{Tip: s.config.Tip.Anchor()}, 1, 2, 3)
+	s.advance(s.inEpoch(0).Head, 1, 2, 3)
+}
+
+func TestAWipedSignerCastsNoSecondVoteAfterBlocksBecomeSlower(t *testing.T) {
+	wipedBeforeASwitch(t, (*subject).slowing).requireFenceOfTwoRungs()
+
+	s := activeSigner(t, withAWindow)
+	s.losesVotesAfterBlocksSlowDown()
+	s.requireFenceOfTwoRungs()
+}
+
+// It may have voted on rung 3 of the old epoch, of which the new one's answers say nothing.
+func TestASignerThatIsWipedAfterBlocksBecomeSlowerCastsNoSecondVoteThreeRungsUp(t *testing.T) {
+	if knownbug.Expect(t, "it may have pledged twice") {
+		return
+	}
+	s := activeSigner(t, withAWindow)
+	s.losesVotesAfterBlocksSlowDown()
+	require.False(t, s.pledgesIn(ledger.Turn{}.OnRung(3)), "it may have pledged twice")
 }

@@ -18,7 +18,7 @@ A switch block ended a wiped signer's sitting out. If it had voted on a dead bra
 
 - **Fix:** Only a change of signers ends the wait. After a change of settings the same signers go on, and they have just signed a block without it.
 - **Test:** `TestAWipedSignerCastsNoSecondVoteAfterAChangeOfSettings`.
-- **What is left:** A change of signers, for which `TestAWipedSignerCastsNoSecondVoteAfterAChangeOfSigners` is expected to fail. By reading, so is a change to a narrower window, since the signer counts its wait by the new one.
+- **What is left:** A change of signers, and a change to a narrower window. [Nearly all of that was mended later](wiped-signer-convicted-after-a-switch.md).
 
 | For a change of signers | Why not |
 |---|---|
