@@ -29,7 +29,7 @@ type admission struct {
 	orders []*order
 	// wanted has the payment of each order, or nil for one that is only to be closed.
 	wanted []*Payment
-	claims []uint64 // as in Options
+	claims []Payment // as in Options
 }
 
 // newAdmission reads the old store, and asks no gateway.

@@ -90,9 +90,9 @@ type Options struct {
 	// Singly gives each payment a signature of its own. Otherwise a wallet puts a call of over 100 into bulk transfers, in which a
 	// row that another machine pays first still costs its fee. Set it where machines race for refs that only partly overlap.
 	Singly bool
-	// Claims are the amounts of payments that the wallet has yet to be given, and that have the first claim on the funds. Under rule
+	// Claims are payments that the wallet has yet to be given, and that have the first claim on the funds. Under rule
 	// version 4 it refuses, with ErrFundsInUse, a call that would leave too little for them.
-	Claims []uint64
+	Claims []Payment
 }
 
 // isOpen reports whether a transfer is pending, and could still be decided by itself.

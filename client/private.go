@@ -78,7 +78,12 @@ func (c *Client) checkAllSayFrozen(ctx context.Context, payer, account ledger.Ke
 	for _, gateway := range c.config.Gateways {
 		asking.Go(func() error {
 			var reply api.Payable
-			s, err := c.exchange(brief, gateway, payableRequest(payer, account, request{}), &reply)
+			r, began := payableRequest(payer, account, request{}), time.Now()
+			if c.silent.has(gateway) { // it may be back, but must not cost every refusal a whole wait
+				r.extra = c.config.Patience/32 - c.config.Patience
+			}
+			s, err := c.exchange(brief, gateway, r, &reply)
+			c.silent.note(gateway, err, time.Since(began) >= c.config.Patience/4)
 			if err == nil && s.stale == nil && !reply.Frozen && (reply.Open || !currency.BornFrozen(account)) {
 				return fmt.Errorf("cannot tell whether %s is frozen, since %s denies what another gateway says; try again, and if that lasts, take the wrong one off your list", account.Address(), gateway)
 			}

@@ -18,9 +18,9 @@ func IsRefusal(err error) bool {
 
 // CheckCloses says why this wallet could not have so many closes confirmed at once, by a proof that is at most a
 // second old. One that is signed all the same waits, and ends its ref whenever the obstacle goes. It is for
-// a caller who closes a ref because of a refusal. It gives ErrFundsInUse if the fees would leave too little for a payment that
-// a call is waiting for, or for the claims, which are as in Options.
-func (w *Wallet) CheckCloses(ctx context.Context, count int, claims ...uint64) error {
+// a caller who closes a ref because of a refusal. It gives ErrFundsInUse if the fees would leave too little for an undecided
+// payment, or for the claims, which are as in Options.
+func (w *Wallet) CheckCloses(ctx context.Context, count int, claims ...Payment) error {
 	since := time.Now()
 	if len(claims) == 0 {
 		since = since.Add(-time.Second)
@@ -47,13 +47,13 @@ func (w *Wallet) CheckCloses(ctx context.Context, count int, claims ...uint64) e
 	return nil
 }
 
-// expectsPayments reports whether the account covers a claim, or a payment that a call is waiting for. The caller holds w.mu.
-func (w *Wallet) expectsPayments(claims []uint64) bool {
-	spare := w.spare()
+// expectsPayments reports whether any payment or claim holds funds. The caller holds w.mu.
+func (w *Wallet) expectsPayments(claims []Payment) bool {
+	spare, view := w.spare(), w.view()
 	for _, o := range w.orders.byRef {
-		if o.payment != nil && o.calls > 0 && o.cost <= spare {
+		if o.payment != nil && o.holdsFunds(view, spare) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(claims, func(amount uint64) bool { return w.coversClaim(spare, amount) })
+	return slices.ContainsFunc(claims, func(p Payment) bool { return w.heldFor(&p, spare) > 0 })
 }

@@ -22,3 +22,12 @@ func TestNoCloseIsPayableFromTheFundsOfAPaymentThatIsOut(t *testing.T) {
 		require.NoError(r, wallet.CheckCloses(r.minute(), 1), "the reserve pays for it")
 	})
 }
+
+func TestNoCloseIsPayableFromTheFundsOfAPaymentThatNoCallIsWaitingFor(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		r.SetPrices(1, 100)
+		wallet := r.empty(r.Gateway(losingPosts))
+		require.Equal(r, client.Pending, r.send(wallet, client.Payment{Ref: "all", To: shop, Amount: clienttest.Opening - 101}).Status)
+		require.ErrorIs(r, wallet.CheckCloses(r.minute(), 1), client.ErrFundsInUse)
+	})
+}

@@ -21,14 +21,16 @@ type openOrders struct {
 	fresh map[string]int64 // their positions
 	aside map[string]asideOrder
 	turns []string // those that are set aside and not being tried, the next first
-	// claims are of the orders that wait for earlier ones or for the signer, until the wallet has signed them. Or a later order could
-	// take their funds.
+	// claims are of the orders that later ones may pass while they wait: for earlier ones, for their verdicts or for the signer. Once the
+	// wallet has signed an order, it holds that one's funds itself.
 	claims map[string]claim
 }
 
 type claim struct {
 	position int64
-	amount   uint64
+	payment  *client.Payment
+	// isUntilJudged says that the order only waits for the wallet's verdict, with which the claim ends.
+	isUntilJudged bool
 }
 
 type asideOrder struct {
@@ -80,17 +82,35 @@ func (o *openOrders) noteClaims(after int64, rows []placedOrder, areAll bool) {
 	})
 	for _, row := range rows {
 		if row.Status != client.Pending && row.unreadable == nil && o.fresh[row.Ref] == 0 {
-			o.claims[row.Ref] = claim{row.position, row.Amount}
+			o.claims[row.Ref] = claim{position: row.position, payment: new(row.payment())}
 		}
 	}
 }
 
-// claimFor is for an open order that could not be signed yet.
-func (o *openOrders) claimFor(order Order) {
+// claimUntilJudged is for orders that the wallet has yet to sign, or to refuse one by one.
+func (o *openOrders) claimUntilJudged(orders []Order) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.claims[order.Ref] = claim{cmp.Or(o.fresh[order.Ref], o.aside[order.Ref].position), order.Amount}
+	for _, order := range orders {
+		if _, isThere := o.claims[order.Ref]; !isThere {
+			o.claims[order.Ref] = claim{o.positionOf(order.Ref), new(order.payment()), true}
+		}
+	}
 }
+
+// noteFailure takes the reason why one order could not be sent.
+func (o *openOrders) noteFailure(order Order, failure error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if keepsItsFunds(failure) {
+		o.claims[order.Ref] = claim{position: o.positionOf(order.Ref), payment: new(order.payment())}
+	} else if o.claims[order.Ref].isUntilJudged {
+		delete(o.claims, order.Ref)
+	}
+}
+
+// positionOf is called with o.mu held.
+func (o *openOrders) positionOf(ref string) int64 { return cmp.Or(o.fresh[ref], o.aside[ref].position) }
 
 func (o *openOrders) dropClaims(orders []Order) {
 	o.mu.Lock()
@@ -100,8 +120,8 @@ func (o *openOrders) dropClaims(orders []Order) {
 	}
 }
 
-// claimsBefore returns the amounts that a batch must leave for earlier orders. A freeze is urgent, and leaves none.
-func (o *openOrders) claimsBefore(batch []Order) (amounts []uint64) {
+// claimsBefore returns the earlier orders for which a batch must leave funds. A freeze is urgent, and leaves none.
+func (o *openOrders) claimsBefore(batch []Order) (payments []client.Payment) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.claims) == 0 {
@@ -110,15 +130,15 @@ func (o *openOrders) claimsBefore(batch []Order) (amounts []uint64) {
 	last, isOwn := int64(0), map[string]bool{}
 	for _, order := range batch {
 		if isOwn[order.Ref] = true; order.Kind != ledger.Freeze {
-			last = max(last, o.fresh[order.Ref], o.aside[order.Ref].position)
+			last = max(last, o.positionOf(order.Ref))
 		}
 	}
 	for ref, c := range o.claims {
 		if c.position < last && !isOwn[ref] {
-			amounts = append(amounts, c.amount)
+			payments = append(payments, *c.payment)
 		}
 	}
-	return amounts
+	return payments
 }
 
 // setAside returns since when the order has waited only for others, if it does.
@@ -128,7 +148,7 @@ func (o *openOrders) setAside(ref string, awaitsOthers, isStalled bool) (since t
 	if awaitsOthers {
 		since = cmp.Or(o.aside[ref].since, time.Now())
 	}
-	o.aside[ref] = asideOrder{position: cmp.Or(o.fresh[ref], o.aside[ref].position), since: since, isStalled: isStalled}
+	o.aside[ref] = asideOrder{position: o.positionOf(ref), since: since, isStalled: isStalled}
 	o.turns = append(o.turns, ref)
 	delete(o.fresh, ref)
 	return since

@@ -46,6 +46,7 @@ func (a *Account) Send(ctx context.Context, order Order) (Result, error) {
 // SendAll is Send for many orders. Each is paid or rejected by itself. Concurrent calls share their statements, so it is no faster.
 func (a *Account) SendAll(ctx context.Context, orders []Order) ([]Result, error) {
 	waiters, results := make([]*waiter, len(orders)), make([]Result, len(orders))
+	rekeys := map[ledger.Key]*waiter{}
 	for i, o := range orders {
 		o, err := o.checked(a.address)
 		if err == nil && !o.isPlain() && !a.lookForRefs(ctx) {
@@ -55,6 +56,13 @@ func (a *Account) SendAll(ctx context.Context, orders []Order) ([]Result, error)
 			return nil, fmt.Errorf("order %d: %w", i+1, err)
 		}
 		waiters[i] = &waiter{Order: o, result: make(chan Result, 1)}
+		if o.Kind == ledger.Rekey {
+			rekeys[o.To] = waiters[i]
+		} else if o.Pocket != nil {
+			waiters[i].rekey = rekeys[o.Pocket.Payee]
+		} else if o.Kind != ledger.Freeze {
+			waiters[i].rekey = rekeys[o.To]
+		}
 	}
 	defer a.enter(waiters)()
 	for i, w := range waiters {
@@ -74,6 +82,8 @@ type waiter struct {
 	Order
 	number uint64 // orders are placed, and so paid, as they were given
 	result chan Result
+	// rekey is the last of its receiver's that came before it in its call. It is never placed without that one.
+	rekey  *waiter
 	placed bool // it has been seen in the database; only watch uses it
 	// refusedAt is when the database last refused this order alone, as a constraint or trigger of the service's may.
 	refusedAt time.Time
@@ -134,7 +144,7 @@ func (a *Account) watch() {
 // place halves a batch that the database refuses, if it takes an empty one. An order that is at fault is left for later.
 func (a *Account) place(ctx context.Context, waiters []*waiter) error {
 	refs, receivers, memos, amounts, evenIfFrozen := [][]byte{}, [][]byte{}, [][]byte{}, []uint64{}, []bool{}
-	for _, w := range waiters {
+	for _, w := range withRekeys(waiters) {
 		refs, receivers, amounts, memos = append(refs, []byte(w.Ref)), append(receivers, w.receiver()), append(amounts, w.Amount), append(memos, w.Memo)
 		evenIfFrozen = append(evenIfFrozen, w.EvenIfFrozen)
 	}
@@ -152,6 +162,18 @@ func (a *Account) place(ctx context.Context, waiters []*waiter) error {
 		return err
 	}
 	return a.place(ctx, waiters[len(waiters)/2:])
+}
+
+// withRekeys puts each rekey that a batch lacks before the first order that follows it.
+func withRekeys(batch []*waiter) (all []*waiter) {
+	has := map[*waiter]bool{nil: true}
+	for _, w := range batch {
+		if !has[w.rekey] {
+			all, has[w.rekey] = append(all, w.rekey), true
+		}
+		all, has[w] = append(all, w), true
+	}
+	return all
 }
 
 // serve places the orders that need it, and answers those that are decided.

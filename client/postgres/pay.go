@@ -71,9 +71,10 @@ func isBehind(err error) bool { return errors.As(err, new(*client.StoreBehindErr
 // A payer pays from the queue with one wallet. Whatever goes wrong for all orders ends it, and the next starts afresh from the database.
 type payer struct {
 	*store
-	wallet *client.Wallet
-	paying sync.WaitGroup
-	orders *openOrders
+	wallet  *client.Wallet
+	paying  sync.WaitGroup
+	orders  *openOrders
+	refused line
 	// mustRescan says that an order has been decided for which the queue may have held others back.
 	mustRescan atomic.Bool
 	closing    atomic.Int64 // orders that are on their way to a rejection
@@ -137,7 +138,7 @@ func nextSize(size, count int, took time.Duration) int {
 	return max(1, min(maxBatch, 4*size, int(time.Duration(count)*signBatchIn/(took+1))))
 }
 
-// start returns once the wallet has signed or refused each order of a batch, so that earlier orders have the first claim on the funds.
+// start returns once each order of a batch is signed, refused or claimed for, so that earlier orders have the first claim on the funds.
 func (p *payer) start(orders []Order, decided func()) error {
 	if usesRefs, err := p.wallet.UsesRefs(p.ctx); !usesRefs {
 		return cmp.Or(err, client.ErrNoRefs)
@@ -148,7 +149,7 @@ func (p *payer) start(orders []Order, decided func()) error {
 	}
 	p.untilJudged(&p.paying, func(judged func()) {
 		defer forget()
-		if p.pay(orders, judged) {
+		if p.payNew(orders, judged) {
 			decided()
 		}
 	})
@@ -168,10 +169,19 @@ func (p *payer) untilJudged(group *sync.WaitGroup, work func(judged func())) {
 // pay sees orders through, and reports whether that took one batch. It halves a batch that the wallet refuses or cannot sign, until
 // it has found the orders that are at fault. It calls judged once each has been signed, or refused by itself.
 func (p *payer) pay(orders []Order, judged func()) (areDecided bool) {
-	for began := time.Now(); p.ctx.Err() == nil; {
-		outcomes, err := p.send(orders, judged)
-		if len(orders) == 1 && keepsItsFunds(err) {
-			p.orders.claimFor(orders[0])
+	outcomes, err := p.send(orders, judged)
+	return p.payAfter(orders, outcomes, err, judged)
+}
+
+func (p *payer) endsAll(err error) bool {
+	return p.ctx.Err() != nil || isBehind(err) || isAny(err, stopEveryOrder)
+}
+
+// payAfter is pay, from the result of the first send on.
+func (p *payer) payAfter(orders []Order, outcomes []client.Outcome, err error, judged func()) (areDecided bool) {
+	for began := time.Now(); ; outcomes, err = p.send(orders, judged) {
+		if len(orders) == 1 {
+			p.orders.noteFailure(orders[0], err)
 		}
 		if err == nil || len(orders) == 1 {
 			judged()
@@ -180,8 +190,9 @@ func (p *payer) pay(orders []Order, judged func()) (areDecided bool) {
 			outcomes, err = p.rejectIfLasting(orders[0], err)
 		}
 		switch {
-		case err != nil && (p.ctx.Err() != nil || isBehind(err) || isAny(err, stopEveryOrder)):
+		case err != nil && p.endsAll(err):
 			p.end(err)
+			return false
 		case err != nil && len(orders) > 1:
 			var halves sync.WaitGroup
 			p.untilJudged(&halves, func(judged func()) { p.pay(orders[:len(orders)/2], judged) })
@@ -199,10 +210,11 @@ func (p *payer) pay(orders []Order, judged func()) (areDecided bool) {
 				p.end(err)
 			}
 			p.endIfOverdue(orders[0].Ref, began)
-			sleep(p.ctx, retryEvery)
+			if !sleep(p.ctx, retryEvery) {
+				return false
+			}
 		}
 	}
-	return false
 }
 
 // endIfOverdue has a new wallet judge all pending orders, in the queue's order.

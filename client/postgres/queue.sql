@@ -126,17 +126,33 @@ BEGIN
   END IF;
 END $$;
 
--- Bars the orders that wait for a rekey which has been rejected, since the old key could spend what they pay or free. A pending order
--- that has a reason is only to be closed. A freeze waits for no rekey, and the orders after the account's next rekey go by that one.
-CREATE OR REPLACE FUNCTION quillway_bar_after_rekey(the_account integer, the_ref bytea) RETURNS void LANGUAGE plpgsql AS $$
+-- A rekey has failed if its ref is rejected, or has other terms. These four functions are all that follows from that.
+CREATE OR REPLACE FUNCTION quillway_rekey_has_failed(wanted record, outcome record) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN -- the eight bytes after a receiver's kind are its expiry, and a rekey's amount may have been raised
+  RETURN substr(wanted.receiver, 33, 1) = '\x0a' AND (outcome.status = 'rejected' OR outcome.amount < wanted.amount
+    OR (substr(outcome.receiver, 1, 33), substr(outcome.receiver, 42), outcome.memo) <> (substr(wanted.receiver, 1, 33), substr(wanted.receiver, 42), wanted.memo));
+END $$;
+
+CREATE OR REPLACE FUNCTION quillway_barred_by(rekey_ref bytea) RETURNS bytea LANGUAGE sql IMMUTABLE AS $$
+  SELECT 'it waited for the rekey "'::bytea || rekey_ref || '", which was rejected'::bytea
+$$;
+
+-- Bars the orders that follow a rekey which has failed, since the old key could spend what they pay or free. A pending order that has a
+-- reason is only to be closed. A freeze waits for no rekey, and the orders after the account's next rekey go by that one.
+CREATE OR REPLACE FUNCTION quillway_bar_after_rekey(the_account integer, rekey_ref bytea, rekey_receiver bytea, after bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  WITH rekey AS MATERIALIZED (SELECT position, substr(receiver, 1, 32) AS address FROM quillway_orders WHERE account = the_account AND ref = the_ref),
-    later AS MATERIALIZED (
-      SELECT ref, substr(receiver, 33, 1) AS kind, bool_or(substr(receiver, 33, 1) = '\x0a') OVER (ORDER BY o.position) AS has_next
-      FROM quillway_orders AS o, rekey
-      WHERE account = the_account AND status = 'pending' AND o.position > rekey.position AND address IN (substr(receiver, 1, 32), quillway_payee(receiver)))
-  UPDATE quillway_orders AS o SET reason = 'it waited for the rekey "'::bytea || the_ref || '", which was rejected'::bytea
+  WITH later AS MATERIALIZED (
+      SELECT ref, substr(receiver, 33, 1) AS kind, bool_or(substr(receiver, 33, 1) = '\x0a') OVER (ORDER BY position) AS has_next
+      FROM quillway_orders
+      WHERE account = the_account AND status = 'pending' AND position > after AND substr(rekey_receiver, 1, 32) IN (substr(receiver, 1, 32), quillway_payee(receiver)))
+  UPDATE quillway_orders AS o SET reason = quillway_barred_by(rekey_ref)
     FROM later WHERE account = the_account AND o.ref = later.ref AND status NOT IN ('confirmed', 'rejected') AND NOT has_next AND kind <> '\x02';
+END $$;
+
+-- A restore can lose a bar. So a rekey counts as pending while an order that it bars does: its caller then sends both again.
+CREATE OR REPLACE FUNCTION quillway_bars_in_force(the_account integer) RETURNS bytea[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT DISTINCT reason FROM quillway_orders WHERE account = the_account AND status = 'pending' AND reason <> '');
 END $$;
 
 -- Writes down what the chain has decided. A paid ref takes the terms of its transfer, since a restore may have let another order have
@@ -146,20 +162,30 @@ CREATE OR REPLACE PROCEDURE quillway_settle(the_key bytea, refs bytea[], statuse
 DECLARE
   the_account integer;
   r record;
+  was record;
+  has_rekeys boolean;
   any_changed boolean := false;
 BEGIN
   CALL quillway_read_committed();
   PERFORM quillway_durable(), set_config('enable_seqscan', 'off', true);
   the_account := quillway_account(the_key);
+  -- An order that is being placed must either see that its rekey has failed, or be seen here.
+  PERFORM pg_advisory_xact_lock(hashtext('quillway_place'), the_account) FROM unnest(refs) AS given, quillway_order(the_account, given) AS o
+    WHERE substr(o.receiver, 33, 1) = '\x0a' LIMIT 1;
+  has_rekeys := FOUND;
   FOR r IN SELECT * FROM unnest(refs, statuses, reasons, ids, heights, receivers, amounts, memos) AS results (ref, status, reason, id, height, receiver, amount, memo)
     ORDER BY ref
   LOOP
+    IF has_rekeys THEN
+      SELECT * INTO was FROM quillway_order(the_account, r.ref);
+    END IF;
     -- To ask for 'pending' would let the planner read the index of all pending orders.
     UPDATE quillway_orders SET (status, reason, transfer_id, height, receiver, amount, memo) = (r.status, r.reason, r.id, r.height, r.receiver, r.amount, r.memo)
       WHERE account = the_account AND ref = r.ref AND status NOT IN ('confirmed', 'rejected');
     any_changed := any_changed OR FOUND;
-    IF FOUND AND r.status = 'rejected' AND substr(r.receiver, 33, 1) = '\x0a' THEN
-      PERFORM quillway_bar_after_rekey(the_account, r.ref);
+    CONTINUE WHEN NOT (FOUND AND has_rekeys);
+    IF quillway_rekey_has_failed(was, r) THEN
+      PERFORM quillway_bar_after_rekey(the_account, r.ref, was.receiver, was.position);
     END IF;
   END LOOP;
   UPDATE quillway_accounts SET decided = decided + 1 WHERE id = the_account AND any_changed;

@@ -47,6 +47,7 @@ CREATE INDEX IF NOT EXISTS quillway_orders_account_position_idx ON quillway_orde
 -- The pending freezes, unfreezes, admissions and rekeys.
 CREATE INDEX IF NOT EXISTS quillway_orders_account_substr_idx ON quillway_orders (account, substr(receiver, 1, 32))
   WHERE status = 'pending' AND substr(receiver, 33, 1) IN ('\x02', '\x03', '\x05', '\x0a');
+CREATE INDEX IF NOT EXISTS quillway_orders_account_reason_idx ON quillway_orders (account, reason) WHERE status = 'pending' AND reason <> '';
 CREATE INDEX IF NOT EXISTS quillway_orders_account_alias_idx ON quillway_orders (account, alias) WHERE alias IS NOT NULL;
 
 -- The wallet's store: all that the account has signed.
@@ -414,8 +415,14 @@ DECLARE
   the_origin text := quillway_origin();
   lasting text := CASE WHEN quillway_pays_by_refs(the_account) THEN 'refs' ELSE quillway_stamp() END;
   again bytea;
+  are_new boolean[];
+  rekey record;
 BEGIN
   PERFORM pg_advisory_xact_lock(hashtext('quillway_place'), the_account), quillway_await_standby(the_account);
+  IF EXISTS (SELECT FROM unnest(receivers) AS receiver WHERE substr(receiver, 33, 1) = '\x0a') THEN
+    are_new := ARRAY(SELECT NOT EXISTS (SELECT FROM quillway_order(the_account, ref)) AND n = min(n) OVER (PARTITION BY ref)
+      FROM unnest(refs) WITH ORDINALITY AS given (ref, n) ORDER BY n);
+  END IF;
   FOR again IN SELECT o.ref FROM unnest(refs, receivers, amounts, memos) AS given (ref, receiver, amount, memo), quillway_order(the_account, given.ref) AS o
     WHERE (o.receiver, o.amount, o.memo) = (given.receiver, given.amount, given.memo) AND quillway_is_in_doubt(o, the_origin)
   LOOP
@@ -430,6 +437,13 @@ BEGIN
     SELECT the_account, lasting, * FROM unnest(refs, receivers, amounts, memos, evens_if_frozen) AS given (ref)
     WHERE NOT EXISTS (SELECT FROM quillway_orders WHERE account = the_account AND alias = given.ref OFFSET 0)
     ON CONFLICT (account, ref) DO NOTHING;
+  -- A rekey whose ref had a row already has got no place in the queue. It stands just before the next order that has.
+  FOR rekey IN SELECT given.* FROM unnest(refs, receivers, amounts, memos) WITH ORDINALITY AS given (ref, receiver, amount, memo, n),
+    quillway_order(the_account, given.ref) AS o WHERE are_new IS NOT NULL AND quillway_rekey_has_failed(given, o)
+  LOOP
+    PERFORM quillway_bar_after_rekey(the_account, rekey.ref, rekey.receiver, min(o.position) - 1)
+      FROM unnest(refs[rekey.n + 1:], are_new[rekey.n + 1:]) AS later (ref, is_new), quillway_order(the_account, later.ref) AS o WHERE is_new;
+  END LOOP;
 END $$;
 
 CREATE OR REPLACE FUNCTION quillway_decided(the_key bytea) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
@@ -447,9 +461,16 @@ DECLARE
   found_as record;
   placed quillway_order_row;
   any_rejected boolean := false;
+  bars bytea[];
 BEGIN
   FOR found_as IN SELECT wanted, o FROM unnest(refs) AS wanted, quillway_order(the_account, wanted) AS o LOOP
     placed := found_as.o;
+    bars := coalesce(bars, quillway_bars_in_force(the_account)); -- no older than the rows, which were committed with their bars
+    IF placed.status <> 'pending' AND quillway_barred_by(found_as.wanted) = ANY (bars) THEN
+      placed.status := 'pending';
+      placed.reason := '';
+      placed.origin := 'refs';
+    END IF;
     any_rejected := any_rejected OR placed.status = 'rejected';
     IF quillway_is_in_doubt(placed, the_origin) THEN
       placed.position := 0;

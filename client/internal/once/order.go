@@ -224,9 +224,10 @@ func (o *Order) IsOver(v View) bool {
 	return trial.Closing != ""
 }
 
-// HasLapsed reports whether no block can take the order's last transfer, because it has expired or its nonce is used.
+// HasLapsed reports whether no block can take the order's last transfer, because it has expired or its nonce is used. One that
+// has only lost a try at the exact nonce does not count, since it stands for a transfer with the usual claim.
 func (o *Order) HasLapsed(v View) bool {
-	return o.Evidence(v).Ends != "" || o.Signed != nil && o.Signed.Since == 0 && o.Signed.Nonce < o.Clear.Nonce
+	return o.Evidence(v).Ends != "" || o.ExactTries == 0 && o.Signed != nil && o.Signed.Since == 0 && o.Signed.Nonce < o.Clear.Nonce
 }
 
 // clearBy moves Clear up to the account, if nothing can have used the ref meanwhile.

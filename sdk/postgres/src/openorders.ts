@@ -1,5 +1,5 @@
 import { MAX_BATCH } from "./database.js";
-import type { OrderRow } from "./orders.js";
+import { type OrderRow, tryTermsOf } from "./orders.js";
 import type { Terms as Order } from "./terms.js";
 
 /** Bounds a payer's memory. The rest wait in the database, as do those that are set aside. */
@@ -16,8 +16,11 @@ export class OpenOrders {
   readonly #aside = new Map<string, { position: number; since: number | undefined; isStalled: boolean }>();
   /** Those that are set aside and not being tried, the next first. */
   readonly #turns: string[] = [];
-  /** Of the orders that wait for earlier ones or for the signer, until the wallet has signed them. Or a later order could take their funds. */
-  readonly #claims = new Map<string, { position: number; amount: bigint }>();
+  /**
+   * Of the orders that later ones may pass while they wait: for earlier ones, for their verdicts or for the signer. Once the wallet
+   * has signed an order, it holds that one's funds itself. `isUntilJudged` says that the claim ends with the wallet's verdict.
+   */
+  readonly #claims = new Map<string, { position: number; order: Order; isUntilJudged?: boolean }>();
 
   get room(): number {
     return Math.min(MAX_BATCH, MAX_OPEN_ORDERS - this.#fresh.size);
@@ -40,28 +43,37 @@ export class OpenOrders {
     const last = areAll ? Infinity : Number(rows.at(-1)?.position ?? 0);
     for (const [ref, { position }] of this.#claims)
       if (position > after && position < last && !positions.has(position)) this.#claims.delete(ref);
-    for (const { ref, status, position, amount } of rows)
-      if (status !== "pending" && !this.#fresh.has(ref.toString()))
-        this.#claims.set(ref.toString(), { position: Number(position), amount: BigInt(amount) });
+    for (const row of rows) {
+      const order = row.status !== "pending" && !this.#fresh.has(row.ref.toString()) && tryTermsOf(row);
+      if (order && !(order instanceof Error)) this.#claims.set(order.ref, { position: Number(row.position), order });
+    }
   }
 
-  /** For an open order that could not be signed yet. */
-  claimFor({ ref, amount }: Order): void {
-    this.#claims.set(ref, { position: this.#positionOf(ref), amount });
+  /** For orders that the wallet has yet to sign, or to refuse one by one. */
+  claimUntilJudged(orders: Order[]): void {
+    for (const order of orders)
+      if (!this.#claims.has(order.ref))
+        this.#claims.set(order.ref, { position: this.#positionOf(order.ref), order, isUntilJudged: true });
+  }
+
+  /** For one order that could not be sent. */
+  noteFailure(order: Order, keepsItsFunds: boolean): void {
+    if (keepsItsFunds) this.#claims.set(order.ref, { position: this.#positionOf(order.ref), order });
+    else if (this.#claims.get(order.ref)?.isUntilJudged) this.#claims.delete(order.ref);
   }
 
   dropClaims(orders: Order[]): void {
     for (const { ref } of orders) this.#claims.delete(ref);
   }
 
-  /** The amounts that a batch must leave for earlier orders. A freeze is urgent, and leaves none. */
-  claimsBefore(batch: Order[]): bigint[] {
+  /** The earlier orders for which a batch must leave funds. A freeze is urgent, and leaves none. */
+  claimsBefore(batch: Order[]): Order[] {
     if (this.#claims.size === 0) return [];
     const own = new Set(batch.map(({ ref }) => ref));
     const last = Math.max(...batch.map(({ ref, kind }) => (kind === "freeze" ? 0 : this.#positionOf(ref))));
-    const amounts = [];
-    for (const [ref, { position, amount }] of this.#claims) if (position < last && !own.has(ref)) amounts.push(amount);
-    return amounts;
+    const earlier = [];
+    for (const [ref, { position, order }] of this.#claims) if (position < last && !own.has(ref)) earlier.push(order);
+    return earlier;
   }
 
   /** Returns since when the order has waited only for others, if it does. */

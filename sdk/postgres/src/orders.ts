@@ -52,11 +52,22 @@ export const termsOf = (row: OrderRow): Terms => ({
 /** One order of one call. */
 interface Waiter {
   terms: Terms;
+  /** The last of its receiver's that came before it in its call. It is never placed without that one. */
+  rekey?: Waiter;
   /** It has been seen in the database. */
   placed?: boolean;
   /** When the database last refused this order alone, as a constraint or trigger of the service's may. */
   refusedAt?: number;
   answer(result: Result): void;
+}
+
+function linkToRekeys(call: Waiter[]): void {
+  const rekeys = new Map<string, Waiter>();
+  for (const waiter of call) {
+    const { kind, to, pocket } = waiter.terms;
+    if (kind === "rekey") rekeys.set(to, waiter);
+    else if (kind !== "freeze") waiter.rekey = rekeys.get(pocket?.payee ?? to);
+  }
 }
 
 /** Gives the error of a row that cannot be read, so that it holds no other up. */
@@ -109,6 +120,7 @@ export class Orders {
         if (--open === 0) end();
       },
     }));
+    linkToRekeys(waiters);
     if (!waiters.every(({ terms }) => isPlain(terms)) && !(await this.#lookForRefs(signal))) throw new NoRefsError();
     if (open === 0 || signal?.aborted) return results;
     const ended = new Promise<void>((resolve) => (end = resolve));
@@ -147,7 +159,14 @@ export class Orders {
 
   /** Halves a batch that the database refuses, if it takes an empty one. An order that is at fault is left for later. */
   async #place(waiters: Waiter[]): Promise<void> {
-    const rows = waiters.map(({ terms: t }) => [Buffer.from(t.ref), receiverOf(t), t.amount, t.memo, t.evenIfFrozen]);
+    const withRekeys = new Set(waiters.flatMap((waiter) => (waiter.rekey ? [waiter.rekey, waiter] : waiter)));
+    const rows = [...withRekeys].map(({ terms: t }) => [
+      Buffer.from(t.ref),
+      receiverOf(t),
+      t.amount,
+      t.memo,
+      t.evenIfFrozen,
+    ]);
     const columns = [0, 1, 2, 3, 4].map((column) => rows.map((row) => row[column]));
     try {
       await this.#database.query("SELECT quillway_place($1, $2, $3, $4, $5, $6)", columns);

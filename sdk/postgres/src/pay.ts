@@ -18,7 +18,8 @@ import {
 import { type Database, MAX_BATCH, POLL_MS, RETRY_MS, sleep } from "./database.js";
 import { OpenOrders } from "./openorders.js";
 import { type OrderRow, tryTermsOf } from "./orders.js";
-import { BarredError, ExpiredError, JUDGE_AGAIN_MS, keepsItsFunds, Rejecter } from "./reject.js";
+import { Line } from "./refused.js";
+import { BarredError, ExpiredError, isOwnFault, JUDGE_AGAIN_MS, keepsItsFunds, Rejecter } from "./reject.js";
 import type { SharedStore } from "./store.js";
 import { canOrder, hasExpired, holdsOthersBack, paymentOf, receiverOf, type Terms as Order } from "./terms.js";
 
@@ -83,7 +84,7 @@ export async function payFromQueue(
   chainId: string,
 ): Promise<never> {
   const { signal } = store;
-  const open = new OpenOrders();
+  const [open, refused] = [new OpenOrders(), new Line()];
   const rejecter = new Rejecter(database, wallet, open, signal);
   /** An order has been decided for which the queue may have held others back. */
   let mustRescan = false;
@@ -111,10 +112,10 @@ export async function payFromQueue(
     }
   }
 
-  const send = (orders: Order[], judged: () => void): Promise<RefOutcome[]> =>
-    sendOnce(orders, judged).catch((error) => {
+  const send = (orders: Order[], judged: () => void, sending = sendOnce(orders, judged)): Promise<RefOutcome[]> =>
+    sending.catch((error) => {
       if (orders.length > 1) throw error;
-      if (keepsItsFunds(error)) open.claimFor(orders[0]!);
+      open.noteFailure(orders[0]!, keepsItsFunds(error));
       judged();
       return rejecter.rejectIfLasting(orders[0]!, error, () => sendOnce(orders));
     });
@@ -141,12 +142,13 @@ export async function payFromQueue(
   /**
    * Sees orders through, and says whether that took one batch. It halves a batch that the wallet refuses or cannot sign, until
    * it has found the orders that are at fault. It calls `judged` once each has been signed, or refused by itself.
+   * The first send may have been made.
    */
-  async function pay(orders: Order[], judged: () => void): Promise<boolean> {
-    for (const began = performance.now(); ; await sleep(RETRY_MS, signal)) {
+  async function pay(orders: Order[], judged: () => void, sent?: Promise<RefOutcome[]>): Promise<boolean> {
+    for (const began = performance.now(); ; sent = undefined, await sleep(RETRY_MS, signal)) {
       let outcomes: RefOutcome[];
       try {
-        outcomes = await send(orders, judged);
+        outcomes = await send(orders, judged, sent);
         judged();
       } catch (cause) {
         if (signal.aborted || stopsEveryOrder(cause)) throw cause;
@@ -169,13 +171,35 @@ export async function payFromQueue(
     await Promise.all([first, pay(orders.slice(half), judged)]);
   }
 
-  /** Resolves once the wallet has signed or refused each order, so that earlier ones have the first claim on the funds. */
+  /** `pay` for a batch that the wallet has not been given yet. It calls `mayGoOn` once later orders can do it no harm. */
+  async function payNew(orders: Order[], mayGoOn: () => void): Promise<boolean> {
+    const [wasAlone, sent] = [refused.isEmpty, sendOnce(orders, mayGoOn)];
+    const mustWait = await sent.then(
+      () => false,
+      (error) => !signal.aborted && !stopsEveryOrder(error) && (orders.length > 1 || !(wasAlone || isOwnFault(error))),
+    );
+    if (!mustWait) return pay(orders, mayGoOn, sent);
+    const [freezes, others] = [true, false].map((is) => orders.filter(({ kind }) => (kind === "freeze") === is));
+    let freezing: Promise<boolean> | undefined;
+    if (freezes!.length > 0 && others!.length > 0) {
+      // Freezes wait for no other order's verdict.
+      await new Promise<void>((judged, fail) => (freezing = pay(freezes!, judged)).catch(fail));
+      orders = others!;
+    }
+    open.claimUntilJudged(orders);
+    const { turn, leave } = refused.join();
+    mayGoOn();
+    const paying = Promise.resolve(turn).then(() => pay(orders, leave));
+    return (await Promise.all([paying.finally(leave), freezing]))[0];
+  }
+
+  /** Resolves once each order is signed, refused or claimed for, so that earlier ones have the first claim on the funds. */
   async function start(orders: Order[], decided?: () => void): Promise<void> {
     if (!(await wallet.usesRefs({ signal }))) throw new NoRefsError();
     const refs = orders.map(({ ref }) => ref);
     const { forget } = await store.remember(refs, chainId);
     await new Promise<void>((judged) => {
-      pay(orders, judged)
+      payNew(orders, judged)
         .then((areDecided) => areDecided && decided?.())
         .then(forget, (error) => store.end(error))
         .finally(judged);

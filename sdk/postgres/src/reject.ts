@@ -29,7 +29,7 @@ export class ExpiredError extends Error {
 export class BarredError extends Error {}
 
 /** Whether nothing that happens later could let the order be paid. */
-const isOwnFault = (failure: unknown): boolean =>
+export const isOwnFault = (failure: unknown): boolean =>
   [ExpiredError, BarredError, InvalidPaymentError, RefReusedError].some((kind) => failure instanceof kind);
 
 /** It leaves out what other orders may or may not take. */

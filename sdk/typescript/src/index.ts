@@ -22,7 +22,7 @@ export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } fro
 export { ConflictError, RetiredError, type SignerCache, UnknownRulesError, type VerifierConfig } from "./lineage.js";
 export { Link, LinkExpiredError, type LinkTerms } from "./link.js";
 export { Order, type OrderFile } from "./order.js";
-export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
+export { type FundsClaim, type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
 export type { Owner } from "./owner.js";
 export type { Reader } from "./passes.js";
 export { createPasskey, type NewPasskeyOptions, openPasskey, type PasskeyOptions } from "./passkey.js";

@@ -1,5 +1,5 @@
 import type { Deadline } from "./deadline.js";
-import type { Transfer } from "./transfer.js";
+import type { Terms, Transfer } from "./transfer.js";
 import type { Paid, Receipt } from "./verifier.js";
 
 /**
@@ -50,11 +50,14 @@ export interface SendOptions extends Deadline {
    */
   singly?: boolean;
   /**
-   * The amounts of payments that the wallet has yet to be given, and that have the first claim on the funds. Under rule
+   * Payments that the wallet has yet to be given, and that have the first claim on the funds. Under rule
    * version 4 it refuses, with a `FundsInUseError`, a call that would leave too little for them.
    */
-  claims?: bigint[];
+  claims?: FundsClaim[];
 }
+
+/** The terms of a payment on which its cost depends. */
+export type FundsClaim = Pick<Terms, "kind" | "approval" | "amount">;
 
 export const SEND_OPTIONS = ["wait", "onProgress", "onSigned"] satisfies (keyof SendOptions)[];
 

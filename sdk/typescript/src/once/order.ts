@@ -173,9 +173,15 @@ export class OrderState {
     return !!(this.closing || this.whyGiveUp(view));
   }
 
-  /** Whether no block can take its last transfer, because that has expired or its nonce is used. */
+  /**
+   * Whether no block can take its last transfer, because that has expired or its nonce is used. One that has only lost a try at the
+   * exact nonce does not count, since it stands for a transfer with the usual claim.
+   */
   hasLapsed(view: View): boolean {
-    return !!this.evidence(view).ends || (this.signed?.since === 0 && this.signed.nonce < this.clear.nonce);
+    return (
+      !!this.evidence(view).ends ||
+      (this.exactTries === 0 && this.signed?.since === 0 && this.signed.nonce < this.clear.nonce)
+    );
   }
 
   /** The step that `next` would give. */

@@ -5,6 +5,7 @@ import { NEVER } from "../expiry.js";
 import { checkHolds } from "../holds.js";
 import { OmissionError } from "../incoming.js";
 import { mustStop } from "../lineage.js";
+import type { FundsClaim } from "../outcome.js";
 import { spenderOf } from "../owner.js";
 import { type LastProven, mayPass, type Payer } from "../payer.js";
 import { checkNew, type Payment, RefReusedError, StoreBehindError, usualLifeMs, wasSignedAs } from "../payment.js";
@@ -32,9 +33,9 @@ export class Admission {
   /** When they were ordered. */
   readonly began: Instant;
   readonly #engine: Engine;
-  readonly #claims: bigint[];
+  readonly #claims: FundsClaim[];
 
-  constructor(engine: Engine, orders: OpenOrder[], began = instant(), claims: bigint[] = []) {
+  constructor(engine: Engine, orders: OpenOrder[], began = instant(), claims: FundsClaim[] = []) {
     [this.#engine, this.orders, this.began, this.#claims] = [engine, orders, began, claims];
     this.wanted = orders.map(({ payment }) => payment);
   }

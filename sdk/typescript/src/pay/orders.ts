@@ -2,10 +2,12 @@
 //
 // This file has a wallet's undecided orders.
 
+import type { Currency } from "../currency.js";
 import { sleep, yieldIfDue } from "../deadline.js";
 import type { Checkpoint } from "../once/book.js";
 import { type Draft, OrderState, type Step, type View } from "../once/order.js";
 import type { Naming } from "../once/verdict.js";
+import type { FundsClaim } from "../outcome.js";
 import { SIGNATURES_PER_TASK, signAll } from "../owner.js";
 import type { Payer } from "../payer.js";
 import type { Payment } from "../payment.js";
@@ -13,7 +15,7 @@ import { namedRef, newUnnamedRef } from "../ref.js";
 import { joinClose, refundNameIn } from "../refundmemo.js";
 import { checkpointOf, predatesRefs } from "../span.js";
 import { FundsInUseError, isSpender, leastFee, type Priced } from "../terms.js";
-import { bodyOf, type Transfer } from "../transfer.js";
+import { bodyOf, needsAmount, type Transfer } from "../transfer.js";
 import { judgedBy, type Use } from "../use.js";
 import { bodyOfBulk, type Group, inBulks, type Tie } from "./bulks.js";
 import { FirstHolds } from "./firstholds.js";
@@ -77,6 +79,14 @@ export class OpenOrder {
     if (clear) [this.state.clear, this.isClear] = [clear, true];
   }
 
+  /**
+   * False if the account no longer covers it, as when another wallet has spent its funds, or if no call will sign it again and its
+   * transfer has lapsed.
+   */
+  holdsFunds(view: View, spare: bigint): boolean {
+    return this.cost <= spare && (this.calls > 0 || !this.state.hasLapsed(view));
+  }
+
   /** Has its next step be a signature, whatever its draft then is. */
   signAnew(): void {
     this.state.forget();
@@ -94,6 +104,14 @@ export class OpenOrder {
     this.state.cleared(to);
     this.isClear = true;
   }
+}
+
+/** The most that a claim can cost: with a new pocket, or the amount that opens its receiver. It is 0 if the account does not cover the least. */
+function heldFor({ kind, approval, amount }: FundsClaim, spare: bigint, currency: Currency): bigint {
+  if (amount + leastFee({ kind, approval }, currency) > spare) return 0n;
+  const opening = needsAmount(kind) ? 0n : currency.reserve || 1n;
+  const most = (amount > opening ? amount : opening) + leastFee({ kind, approval, isFirstHold: true }, currency);
+  return most < spare ? most : spare;
 }
 
 export const unused = (orders: OpenOrder[]) => orders.filter((o) => !o.use);
@@ -124,29 +142,24 @@ export class Orders {
     return order;
   }
 
-  /**
-   * Refuses new payments that a proven balance does not cover beside the open orders. An open order that the account no
-   * longer covers, as when another wallet has spent its funds, holds none. Nor does one that no call will sign again, if its
-   * transfer has lapsed, nor a claim that the account does not cover.
-   */
-  checkFreeFunds(cost: bigint, claims: bigint[], balance: bigint, mayUseReserve = false): void {
+  /** Refuses new payments that a proven balance does not cover beside the open orders and the claims. */
+  checkFreeFunds(cost: bigint, claims: FundsClaim[], balance: bigint, mayUseReserve = false): void {
     const { account, currency } = this.#payer;
-    const [spare, newestSpare] = [balance - currency.reserve, account.balance - currency.reserve];
+    const spare = balance - currency.reserve;
     let free = spare - this.#owed;
-    for (const amount of claims) if (amount + currency.minFee <= spare) free -= amount + currency.minFee;
-    const view = this.view(true);
-    const holdsNone = (o: OpenOrder) =>
-      (o.calls === 0 && o.state.hasLapsed(view)) || (o.cost > spare && o.cost > newestSpare);
-    if (cost > free) for (const o of this.byRef.values()) if (holdsNone(o)) free += o.cost;
+    for (const claim of claims) free -= heldFor(claim, spare, currency);
+    // A newer proof may have admitted an order.
+    const [view, most] = [this.view(true), (balance > account.balance ? balance : account.balance) - currency.reserve];
+    if (cost > free) for (const o of this.byRef.values()) if (!o.holdsFunds(view, most)) free += o.cost;
     this.#payer.checkFunds(cost, free, cost <= spare || mayUseReserve ? FundsInUseError : undefined);
   }
 
-  /** Whether the account covers a claim, or a payment that a call is waiting for. */
-  expectsPayments(claims: bigint[]): boolean {
+  /** Whether any payment or claim holds funds. */
+  expectsPayments(claims: FundsClaim[]): boolean {
     const { account, currency } = this.#payer;
-    const spare = account.balance - currency.reserve;
-    for (const o of this.byRef.values()) if (o.payment && o.calls > 0 && o.cost <= spare) return true;
-    return claims.some((amount) => amount + currency.minFee <= spare);
+    const [spare, view] = [account.balance - currency.reserve, this.view(true)];
+    for (const o of this.byRef.values()) if (o.payment && o.holdsFunds(view, spare)) return true;
+    return claims.some((claim) => heldFor(claim, spare, currency) > 0n);
   }
 
   open(order: OpenOrder): void {

@@ -1,6 +1,7 @@
 // Telling a verdict on a payment from a failure, for a caller who closes the refs of refused payments.
 
 import { OutdatedError } from "../errors.js";
+import type { FundsClaim } from "../outcome.js";
 import { mayPass } from "../payer.js";
 import { InvalidPaymentError, RefReusedError } from "../payment.js";
 import { BlockedError, ReceiverFrozenError } from "../terms.js";
@@ -19,7 +20,7 @@ export const isRefusal = (error: unknown): boolean =>
 export async function checkCloses(
   { payer, orders }: Engine,
   count: number,
-  claims: bigint[],
+  claims: FundsClaim[],
   signal: AbortSignal,
 ): Promise<void> {
   await payer.refresh(claims.length > 0 ? 0 : FRESH_MS, signal);
