@@ -69,6 +69,7 @@ func TestAFreezeAndASoundOrderPassOrdersThatAreBeingRefused(t *testing.T) {
 		for i := range 600 {
 			payroll = append(payroll, order(fmt.Sprint(i), 2*clienttest.Opening))
 		}
+		payroll[590].Amount = 6 * tenth
 		p.place(append(payroll, postgres.Order{Ref: "freeze", Kind: ledger.Freeze, To: dev(9)}))
 		w := p.startTwinAt(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 			if strings.HasSuffix(request.URL.Path, dev(payer).String()) {
@@ -79,6 +80,13 @@ func TestAFreezeAndASoundOrderPassOrdersThatAreBeingRefused(t *testing.T) {
 		p.await("SELECT status = 'confirmed' FROM quillway_orders WHERE ref = 'freeze'")
 		w.sends("till", 1, "confirmed")
 		require.Equal(p, "pending", p.statusOf("500"))
+
+		p.Log("An order that needs the funds of one of them does not.")
+		p.leave("greedy", 6*tenth)
+		require.Equal(p, []client.Status{client.Confirmed}, w.givesInOneCall(postgres.Order{Ref: "next", Kind: ledger.Freeze, To: dev(8)}))
+		for _, t := range p.Sent(dev(payer)) {
+			require.NotEqual(p, "greedy", string(t.Memo()))
+		}
 	})
 }
 
