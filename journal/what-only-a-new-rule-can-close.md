@@ -13,7 +13,7 @@ Each of these bugs had a second attempt. This page says what was tried, and why 
 
 Any operator who runs `genesis check --balances` with a whole copy finds the loss, since the root differs.
 
-**Last balances with no notes, nonces or fees.** These too are a sound hand-made file. [A row of fees gives the others away](bugs/bug-e266838b-bare-last-balances.md).
+**Last balances with no notes, nonces or fees.** These looked like a sound hand-made file too, until [the writer gave every private network's file a row of fees](bugs/bug-e266838b-bare-last-balances.md). That cannot help a file which no tool wrote.
 
 **Old dates from slow clocks.** Take a producer that hears half of the weight an hour ahead of it, and nothing from the rest. Either it is slow, or they are fast. An old date is mended by the next block, and a date that is ahead can never be taken back, so it must keep to the old one. The only other clock in reach is the base chain's. Bitcoin's dates may be two hours ahead, and the simulator's clock is often set by the same source as the signers'. To let it decide would turn one fast time server into dates that stay ahead.
 

@@ -58,15 +58,31 @@ func (s *Settings) checkPrivacyOf(next *Settings) error {
 	return nil
 }
 
-// Readers returns the keys that may read all of a private network after this block: the signers, the standing producers,
-// the listed gateways, the nodes that a notice names, and the followers.
+// MemberKeys returns those of the signers, the standing producers and the listed gateways.
+func MemberKeys(signers *SignerSet, settings *Settings) []Key {
+	keys := slices.Concat(settings.Standing.Keys(), settings.Gateways.Keys())
+	for _, signer := range signers.Signers {
+		keys = append(keys, signer.Key)
+	}
+	return keys
+}
+
+// DropFollowers is for members that leave. Each that joined after the founding was listed as a follower first, in order to
+// catch up, and would otherwise go on reading as one.
+func (s *Settings) DropFollowers(leavers []Key) {
+	privacy := s.Additions().Privacy
+	stay := slices.DeleteFunc(slices.Clone(privacy.Followers), func(key Key) bool { return slices.Contains(leavers, key) })
+	if len(stay) < len(privacy.Followers) {
+		s.SetPrivacy(Privacy{Private: privacy.Private, Followers: stay})
+	}
+}
+
+// Readers returns the keys that may read all of a private network after this block: the members, the nodes that a notice
+// names, and the followers.
 func (t *Tip) Readers() map[Key]bool {
 	additions, readers := t.Settings.Additions(), map[Key]bool{}
-	for _, key := range slices.Concat(t.Settings.Standing.Keys(), t.Settings.Gateways.Keys(), additions.Joining, additions.Privacy.Followers) {
+	for _, key := range slices.Concat(MemberKeys(t.Signers, t.Settings), additions.Joining, additions.Privacy.Followers) {
 		readers[key] = true
-	}
-	for _, signer := range t.Signers.Signers {
-		readers[signer.Key] = true
 	}
 	return readers
 }

@@ -396,3 +396,29 @@ func TestTheNoteOfABucketsEndIsLoweredOnlyOnceTheNetworkGoesOnBelowIt(t *testing
 		requireReached(20, "the note follows the new chain")
 	})
 }
+
+func TestDamagedObjectsAtTheTopOfTheTailAreSetAsideOnlyOnceTheNetworkGoesOnBelowThem(t *testing.T) {
+	far(t, func(t *testing.T) {
+		for _, mayDelete := range []bool{true, false} {
+			s, in, cut := tell(1, 1), newBucket(), tailObject{Span: chain.Span{First: 29, Last: 30}}
+			require.NoError(t, in.Put(t.Context(), cut.name(), []byte("cut")))
+			if !mayDelete {
+				in.Bucket = undeleting{in.Bucket}
+			}
+			x, n := s.live(t, in, 10)
+			requireReached := func(height uint64) {
+				time.Sleep(2 * relistInterval)
+				require.Equal(t, height, x.Backup().Reached())
+				require.Equal(t, height, NewBackup(in, s.genesis).refreshed(t).Reached())
+			}
+			requireReached(30)
+			n.growTo(11, time.Second)
+			requireReached(11)
+			require.Len(t, in.named(rivalsFolder), 1)
+		}
+	})
+}
+
+type undeleting struct{ bucket.Bucket }
+
+func (undeleting) Delete(context.Context, string) error { return errors.New("access denied") }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
@@ -33,10 +34,18 @@ func (a *Archive) readEnd(ctx context.Context, name string) (height uint64, _ er
 	} else if err != nil {
 		return 0, err
 	}
-	if height = binary.BigEndian.Uint64(data); height > chain.MaxHeight || ^height != binary.BigEndian.Uint64(data[endBytes/2:]) {
-		return 0, nil
-	}
+	height, _ = parseEnd(data)
 	return height, nil
+}
+
+func parseEnd(note []byte) (height uint64, isSound bool) {
+	if len(note) != endBytes {
+		return 0, false
+	}
+	if height = binary.BigEndian.Uint64(note); height > chain.MaxHeight || ^height != binary.BigEndian.Uint64(note[endBytes/2:]) {
+		return 0, false
+	}
+	return height, true
 }
 
 // An endWriter keeps the note at most relistInterval behind the tail. Blocks that the bucket has lost may be in another copy, so
@@ -55,17 +64,40 @@ func (w *endWriter) step(ctx context.Context) (worked bool, _ error) {
 		return false, nil
 	}
 	w.fresh = cmp.Or(w.fresh, max(w.chain.Tip().Height, newest.Height)+1)
+	var unmoved error
+	if newest.Height >= w.fresh {
+		unmoved = w.setSpoiledAside(ctx)
+	}
 	inherited := w.backup.noted.Load()
 	isNews := newest.Height > inherited || newest.Height >= w.fresh
 	if !found || !isNews || newest.Height <= w.noted || time.Since(w.written) < relistInterval {
-		return false, nil
+		return false, unmoved
 	}
 	err := w.bucket.Put(ctx, endObject, endNote(newest.Height))
 	if err == nil {
 		w.written, w.noted = time.Now(), newest.Height
 		w.backup.noted.Store(min(inherited, newest.Height))
 	}
-	return false, err
+	return false, cmp.Or(err, unmoved)
+}
+
+// setSpoiledAside moves the damaged objects that lie above the chain out of the tail. Their names say how far the bucket went
+// just as the note does, and the network has gone on without their blocks.
+func (w *endWriter) setSpoiledAside(ctx context.Context) error {
+	for _, o := range w.backup.tail.Load().spoiled {
+		if o.Last <= w.chain.Tip().Height { // the tail's writer may be making it again
+			continue
+		}
+		if err := w.copyRivalTail(ctx, o); err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		} else if err := w.remove(ctx, o.name(), []byte(tombstone)); err != nil {
+			return err
+		}
+		w.backup.changeTail(func(t *tail) {
+			t.spoiled = slices.DeleteFunc(t.spoiled, func(other tailObject) bool { return other == o })
+		})
+	}
+	return nil
 }
 
 // finish brings the note up to date as the gateway stops, which is when a bucket is moved.

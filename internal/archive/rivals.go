@@ -52,6 +52,11 @@ func SetAside(ctx context.Context, in bucket.Bucket, gateway ledger.Key, genesis
 // tombstone takes the place of an object that the bucket's credentials do not let go. Every reader takes it for damage.
 const tombstone = "set aside\n"
 
+func (a *Archive) isTombstone(ctx context.Context, name string) bool {
+	data, _ := a.get(ctx, name, 0, int64(len(tombstone))+1) // what cannot be read may be anything
+	return string(data) == tombstone
+}
+
 // remove deletes an object, or else writes something harmless over it. A gateway's credentials need allow no more than that.
 func (a *Archive) remove(ctx context.Context, name string, harmless []byte) error {
 	if a.bucket.Delete(ctx, name) == nil {
@@ -64,7 +69,7 @@ func (a *Archive) remove(ctx context.Context, name string, harmless []byte) erro
 
 // isSetAside reports whether a segment's folder has only what SetAside could not delete.
 func (b *Backup) isSetAside(ctx context.Context, segment uint64) bool {
-	if data, _ := b.archive.get(ctx, span{segment, 1}.manifestName(0), 0, int64(len(tombstone))+1); string(data) != tombstone {
+	if !b.archive.isTombstone(ctx, span{segment, 1}.manifestName(0)) {
 		return false
 	}
 	records, err := b.segmentRecords(ctx, segment)

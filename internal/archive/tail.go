@@ -76,8 +76,10 @@ func (t *tail) meeting(heights chain.Span) []tailObject {
 func (b *Backup) changeTail(change func(*tail)) {
 	for {
 		old := b.tail.Load()
-		next := &tail{objects: slices.Clone(old.objects), newest: old.newest, lacksOld: old.lacksOld}
-		if change(next); b.tail.CompareAndSwap(old, next) {
+		next := &tail{objects: slices.Clone(old.objects), newest: old.newest, spoiled: slices.Clone(old.spoiled), lacksOld: old.lacksOld}
+		change(next)
+		next.spoiled = slices.DeleteFunc(next.spoiled, func(o tailObject) bool { return o.Last <= next.newest.Height })
+		if b.tail.CompareAndSwap(old, next) {
 			return
 		}
 	}

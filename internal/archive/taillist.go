@@ -47,7 +47,9 @@ func (b *Backup) listTail(ctx context.Context) (*tail, error) {
 		} else if !errors.Is(err, ErrDamaged) {
 			return nil, err
 		}
-		t.spoiled = append(t.spoiled, t.objects[len(t.objects)-1])
+		if top := t.objects[len(t.objects)-1]; !b.archive.isTombstone(ctx, top.name()) {
+			t.spoiled = append(t.spoiled, top)
+		}
 	}
 	return t, nil
 }

@@ -44,6 +44,7 @@ type verifier struct {
 	hasTable, needsTable bool                // the bucket has files for SQL; it has a segment that would have some
 	linked               map[uint64][]linked // by the height of the head
 	holes, headless      chain.Coverage      // the blocks that it lacks, given up or not; those of them whose heads it lacks too
+	switchless           []chain.Span        // the runs of lost heads across which the epoch changes
 	unspared             int
 }
 
@@ -122,7 +123,22 @@ func (v *verifier) findEnd(ctx context.Context) error {
 	if _, found := v.Newest(); !found {
 		v.fault("it has no tail, so its newest blocks are missing")
 	}
-	return nil
+	return v.checkEndNote(ctx)
+}
+
+// checkEndNote demands the note of the end, without which a copy that broke off in the tail would pass. The releases that write
+// no such note write no spares either.
+func (v *verifier) checkEndNote(ctx context.Context) error {
+	data, err := v.archive.get(ctx, endObject, 0, endBytes)
+	if _, isSound := parseEnd(data); isSound || err != nil && !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	spares, unlisted := v.archive.bucket.List(ctx, sparesFolder)
+	if err == nil || len(spares) > 0 {
+		return v.note(damaged(endObject))
+	}
+	v.Notes = append(v.Notes, fmt.Sprintf("it has no %q, as under an earlier release, so a copy that broke off looks the same; compare its last block with the network's", endObject))
+	return unlisted
 }
 
 func readGenesis(ctx context.Context, in bucket.Bucket) (*ledger.Genesis, error) {
@@ -208,12 +224,30 @@ func (v *verifier) checkRestore(ctx context.Context) error {
 		v.fault("no snapshot lies above block %d, which is given up, so a restore would stop there", last)
 		return nil
 	}
+	for _, lost := range v.switchless {
+		v.fault("a change of signers or settings is among the lost heads of blocks %d to %d, so a restore would stop there", lost.First, lost.Last)
+	}
+	if n := len(v.headless); n > 0 && !v.hasLinkBetween(v.headless[n-1].Last, v.Report.Snapshots[0]) {
+		v.fault("%s/ has no final anchor between the lost head of block %d and a snapshot, so a restore would stop there; let a gateway run on it until it has",
+			linksFolder, v.headless[n-1].Last)
+	}
 	for _, lost := range v.headless {
 		if bridge := v.Bridge(ctx, lost.First-1, v.Report.Snapshots[0]); bridge == nil || !v.hasMandate(ctx, bridge.Heads[len(bridge.Heads)-1]) {
 			v.fault("nothing leads past the lost heads of blocks %d to %d, so a restore would stop there", lost.First, lost.Last)
 		}
 	}
 	return ctx.Err()
+}
+
+// hasLinkBetween looks for the place at which a node can go on. It skips heads only up to a final anchor, and needs every head
+// from there to its snapshot.
+func (v *verifier) hasLinkBetween(lost, snapshot uint64) bool {
+	for height := range v.linked {
+		if lost < height && height < snapshot {
+			return true
+		}
+	}
+	return false
 }
 
 // hasMandate reports whether a chain that goes on from a head learns whose turn it is at the newest snapshot.
@@ -409,6 +443,9 @@ func (v *verifier) follow(heads []*ledger.Signed) {
 	for _, head := range slices.DeleteFunc(slices.Clone(heads), func(h *ledger.Signed) bool { return h == nil || h.Height == 0 }) {
 		if head.Height == v.tip.Height+1 && head.Parent != v.tip.Hash {
 			v.fault("block %d does not follow the block before it", head.Height)
+		}
+		if head.Height > v.tip.Height+1 && head.Epoch.Number != v.tip.NextEpochNumber() {
+			v.switchless = append(v.switchless, chain.Span{First: v.tip.Height + 1, Last: head.Height - 1})
 		}
 		anchor := head.Anchor()
 		if (v.deep || head.Switch != nil || head.Height == v.Through) && head.Epoch.Signers == v.tip.Signers.Hash() && anchor.Verify(v.ChainID, v.tip.Signers) != nil {

@@ -31,8 +31,12 @@ func (caughtUp) LinkBatch(uint64) ([]byte, uint64) { return nil, 0 }
 
 // signedBucket has a chain with real certificates and accounts: five segments, a merged index, a snapshot and a tail.
 func signedBucket(t *testing.T) (*chaintest.Story, *testBucket) {
-	s, in := chaintest.New(t, simchain.NewGenesis(time.Minute), 3).Grow(100).Renew().Grow(5*SegmentBlocks+10), newBucket()
-	blocks := s.Open(vfs.NewMem())
+	return bucketOf(t, chaintest.New(t, simchain.NewGenesis(time.Minute), 3).Grow(100).Renew().Grow(5*SegmentBlocks+10), 60)
+}
+
+// bucketOf has links up to a last final block.
+func bucketOf(t *testing.T, s *chaintest.Story, final uint64) (*chaintest.Story, *testBucket) {
+	blocks, in := s.Open(vfs.NewMem()), newBucket()
 	keeper := New(Config{
 		Options: Options{Bucket: in, Addresses: peer.NewAddressBook(s.Genesis.ChainID())}, Genesis: s.Genesis, Chain: blocks, Node: caughtUp{blocks}, Key: ledgertest.Key("a"), Alarms: alarm.NewBoard(nil, nil),
 	})
@@ -49,7 +53,7 @@ func signedBucket(t *testing.T) (*chaintest.Story, *testBucket) {
 	stop()
 	running.Wait()
 	time.Sleep(time.Minute) // for the requests that were left behind
-	for batch, heights := range [][]uint64{{0, 10, 20}, {20, 30, 40}, {40, 50, 60}} {
+	for batch, heights := range [][]uint64{{0, 10, 20}, {20, 30, 40}, {40, 50, final}} {
 		var links linkBatch
 		for i, height := range heights[1:] {
 			link, err := finality.NewLink(blocks, height, heights[i])
@@ -92,6 +96,9 @@ func TestVerifyNamesWhateverACopyLeftOutOrChanged(t *testing.T) {
 			{span{0, 4}.folder() + "/manifest", gone, false, "indexes/"},
 			{span{0, 4}.folder() + "/manifest", flipped, false, "indexes/"},
 			{genesisObject, gone, false, genesisObject},
+			{endObject, gone, false, "end is missing"},
+			{endObject, halved, false, "end is missing"},
+			{endObject, func(b []byte) []byte { b[0] ^= 1; return b }, false, "end is missing"},
 			{addressesObject, halved, false, addressesObject},
 			{tailFolder, gone, false, " to 330"},
 			{tailFolder + "/000000000320", gone, false, "lacks blocks 320 to 320"},
@@ -121,6 +128,7 @@ func TestVerifyNamesWhateverACopyLeftOutOrChanged(t *testing.T) {
 		require.Empty(t, verify(true, span{1, 1}.heights()).Faults, "what has been given up is no fault")
 		require.NoError(t, in.DeleteAll(t.Context(), sparesFolder))
 		require.Contains(t, strings.Join(verify(false, span{1, 1}.heights()).Faults, ""), "nothing leads past the lost heads of blocks 64 to 127")
+		require.Contains(t, strings.Join(verify(false, span{1, 1}.heights()).Faults, ""), "no final anchor between the lost head of block 127 and a snapshot")
 		require.NoError(t, in.DeleteAll(t.Context(), snapshotsFolder))
 		require.Contains(t, strings.Join(verify(false, span{1, 1}.heights()).Faults, ""), "no snapshot lies above block 127")
 		require.NoError(t, in.DeleteAll(t.Context(), tailFolder))
@@ -179,5 +187,35 @@ func TestVerifyAndSetAsideSeeWhatAGuestHasWritten(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, in.list(t, path.Join(guestFolder(guest), "segments")))
 		require.Empty(t, verify(ledger.KeyOf(ledgertest.Key("a"))).Faults)
+	})
+}
+
+func TestVerifyOnlyNotesThatAnEarlierReleasesBucketHasNoNoteOfItsEnd(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := signedBucket(t)
+		require.NoError(t, errors.Join(in.DeleteAll(t.Context(), sparesFolder), in.Delete(t.Context(), endObject)))
+		report, err := Verify(t.Context(), Options{Bucket: in}, ledger.Key{}, s.Genesis, false)
+		require.NoError(t, err)
+		require.Empty(t, report.Faults)
+		require.Contains(t, strings.Join(report.Notes, ""), "a copy that broke off looks the same")
+	})
+}
+
+func TestVerifyPassesLostHeadsOnlyIfNoSwitchWasAmongThemAndAFinalAnchorFollows(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := bucketOf(t, chaintest.New(t, simchain.NewGenesis(time.Minute), 3).Grow(100).Renew().Grow(5*SegmentBlocks+10), 200)
+		faultsWithout := func(segment uint64) string {
+			lost := span{segment, 1}
+			for _, name := range []string{lost.manifestName(0), lost.spareName()} {
+				sound := in.harm(t, name, gone)
+				defer func() { require.NoError(t, in.Bucket.Put(t.Context(), name, sound)) }()
+			}
+			report, err := Verify(t.Context(), Options{Bucket: in, Lost: []chain.Span{lost.heights()}}, ledger.Key{}, s.Genesis, false)
+			require.NoError(t, err)
+			return strings.Join(report.Faults, "")
+		}
+		require.Empty(t, faultsWithout(2))
+		require.Contains(t, faultsWithout(3), "no final anchor between the lost head of block 255")
+		require.Contains(t, faultsWithout(1), "a change of signers or settings is among the lost heads of blocks 64 to 127")
 	})
 }

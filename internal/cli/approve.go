@@ -37,6 +37,9 @@ signers or settings next change.`,
 			if _, err := proposal.Approver(keys.Key()); err != nil {
 				return err
 			}
+			if err := proposal.CheckNewcomers(); err != nil {
+				return fmt.Errorf("nothing was approved: %w", err)
+			}
 			fmt.Fprintln(cmd.OutOrStdout(), proposal.Describe())
 			if err := confirmProposal(cmd, proposal.Hash(), hash); err != nil {
 				return err

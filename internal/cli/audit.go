@@ -140,5 +140,5 @@ func writeReplayed(w io.Writer, report *audit.Report) error {
 	if err != nil {
 		return err
 	}
-	return closing.Books{Genesis: b.Genesis, Settings: b.Settings, Height: b.Height, Accounts: b.Accounts}.Write(w)
+	return closing.Books{Genesis: b.Genesis, Signers: b.Signers, Settings: b.Settings, Height: b.Height, Accounts: b.Accounts}.Write(w)
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/audit"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/tools/closing"
 	"github.com/tallyport/quillway/ledger"
@@ -81,7 +80,7 @@ func TestARefoundedNetworkKeepsEachSettingUnlessAFlagChangesIt(t *testing.T) {
 	currencies[1].MinFee = 5 // as a later switch would set it
 	first.Settings.SetCurrencies(currencies)
 	path := filepath.Join(t.TempDir(), "last.csv")
-	require.NoError(t, saveBalances(io.Discard, first, path, closing.Books{Genesis: first, Settings: &first.Settings, Height: 9, Accounts: oneAccount{owner, 90000}}.Write))
+	require.NoError(t, saveBalances(io.Discard, first, path, closing.Books{Genesis: first, Signers: first.Signers, Settings: &first.Settings, Height: 9, Accounts: oneAccount{owner, 90000}}.Write))
 	info, err := os.Stat(path)
 	require.NoError(t, err)
 	require.Zero(t, info.Mode()&0o007, "strangers cannot read a private network's balances")
@@ -154,7 +153,7 @@ func (f founder) lastBalances(fees uint64) string {
 		accounts[1] = oneAccount{ledger.NetworkAccount, fees}
 	}
 	var last strings.Builder
-	require.NoError(f, closing.Books{Genesis: first, Settings: &first.Settings, Height: 9, Accounts: accounts}.Write(&last))
+	require.NoError(f, closing.Books{Genesis: first, Signers: first.Signers, Settings: &first.Settings, Height: 9, Accounts: accounts}.Write(&last))
 	return last.String()
 }
 
@@ -171,12 +170,9 @@ func TestLastBalancesThatHaveLostTheirNotesAreKnownByTheirFees(t *testing.T) {
 }
 
 func TestLastBalancesWithNoNotesAndNoFeesFoundNoOpenNetwork(t *testing.T) {
-	if knownbug.Expect(t, "the network has become open") {
-		return
-	}
 	f := newFounder(t)
-	genesis, _, err := f.found(notesAndStates.ReplaceAllString(f.lastBalances(0), ""), "--min-fee 1 --reserve 0")
-	require.True(t, err != nil || genesis.Settings.Private(), "the network has become open")
+	_, _, err := f.found(notesAndStates.ReplaceAllString(f.lastBalances(0), ""), "--min-fee 1 --reserve 0")
+	require.ErrorContains(t, err, "may be a chain's last balances")
 }
 
 func TestACheckShowsWhatTheFounderHasChangedAndStopsAPrivateNetworkFromOpening(t *testing.T) {

@@ -121,6 +121,9 @@ func (f *networkFlags) config(ctx context.Context, cmd *cobra.Command) (config c
 	if err != nil {
 		return config, err
 	}
+	if !writesPaperwork(cmd) {
+		keepOutputAsPrivateAs(config.Genesis)
+	}
 	config.SignerCache = signerCache(local.dir, config.Genesis)
 	config.TrustedSigners, err = readSigners(f.signers)
 	if err != nil {

@@ -37,6 +37,7 @@ func (f *offlineFlags) open(ctx context.Context) (o offline, err error) {
 	if o.genesis, o.local, err = genesisToVerifyWith(ctx, f.genesis); err != nil {
 		return o, err
 	}
+	keepOutputAsPrivateAs(o.genesis)
 	signers, err := readSigners(f.signers)
 	if err != nil {
 		return o, err

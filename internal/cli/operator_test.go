@@ -283,3 +283,22 @@ func TestTheExportedSignersRestOnlyOnTheGatewaysThatAreNamed(t *testing.T) {
 	_, err = d.ask(own, "signers", "show", "--allow-stale", "--signers", d.path("list"))
 	require.NoError(t, err)
 }
+
+func TestAnEarlierReleasesProposalAddsNoMemberUnderRulesThatGiveNoNotice(t *testing.T) {
+	d := newDesk(t)
+	d.genesis.Settings = d.founders.Founding(ledger.FirstRuleVersion).Settings
+	d.genesis.Signers = &ledger.SignerSet{Signers: append(slices.Clone(d.founders.Set.Signers), d.initSigner())}
+	d.writeGenesis()
+	require.NoError(t, os.Mkdir(d.path("data"), 0o700))
+	d.write("data/epoch", fmt.Appendf(nil, "0 %s %s\n", d.genesis.Signers.Hash(), d.genesis.Settings.Hash()))
+	next := ledger.SignerSet{Generation: 1, Signers: slices.Concat(d.genesis.Signers.Signers, ledgertest.NewSigners(1, 10).Set.Signers)}
+	data, err := json.Marshal(map[string]any{"chain_id": d.genesis.ChainID(), "signer_set": &next, "settings": &d.genesis.Settings, "switches": []string{}})
+	require.NoError(t, err)
+	proposal := d.write("proposal.json", data)
+
+	_, err = d.run("signers", "approve", proposal, "--config", d.path(founding.ConfigFile), "--out", d.path("approval"))
+	require.ErrorContains(t, err, "--rule-version 3")
+	require.NoFileExists(t, d.path("approval"))
+	_, err = d.ask([]string{d.serve(func() any { return api.Signers{} })}, "signers", "submit", proposal, "--force")
+	require.ErrorContains(t, err, "--rule-version 3")
+}

@@ -9,9 +9,24 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/ledger"
 )
+
+// keepOutputAsPrivateAs covers every file that the command goes on to make, such as a receipt, an order or a report.
+func keepOutputAsPrivateAs(genesis *ledger.Genesis) {
+	if genesis.Settings.Private() {
+		durable.KeepFromOthers()
+	}
+}
+
+// writesPaperwork reports whether a command's files are about signers and settings. Those are public on every network, and a
+// signer's own user must be able to read them.
+func writesPaperwork(cmd *cobra.Command) bool {
+	return cmd.HasParent() && slices.Contains([]string{"signers", "settings"}, cmd.Parent().Name())
+}
 
 // A slip of a flag could name a key, so no command replaces a file of another kind than it writes.
 

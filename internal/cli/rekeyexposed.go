@@ -37,7 +37,9 @@ func refuseExposed(ctx context.Context, cmd *cobra.Command, c *client.Client, na
 	r, err := newReplacement(ctx, c, named, keys, order)
 	var followers, accounts, pockets []string
 	if err == nil && (r.isVague || len(r.outgoing) > 0) {
-		if followers, err = r.followers(ctx, c); err == nil {
+		var settings *ledger.Settings
+		if settings, err = c.Settings(ctx); err == nil {
+			followers = r.followers(settings)
 			accounts, err = r.otherAccounts(ctx, cmd, c)
 		}
 		if err == nil {
@@ -84,17 +86,17 @@ func newReplacement(ctx context.Context, c *client.Client, named account, keys c
 }
 
 // followers names the outgoing keys that the settings of a private network let read everything.
-func (r replacement) followers(ctx context.Context, c *client.Client) (exposed []string, _ error) {
-	settings, err := c.Settings(ctx)
-	if err != nil {
-		return nil, err
+func (r replacement) followers(settings *ledger.Settings) (exposed []string) {
+	var doubt string
+	if r.isVague {
+		doubt = ", if this follower is one of them; no history shows the present spender, so name it with `quillway keys link --spender`, or check by hand"
 	}
 	for _, key := range settings.Additions().Privacy.Followers {
-		if !slices.Contains(r.staying, key) && slices.ContainsFunc(r.outgoing, func(p ledger.Policy) bool { return slices.Contains(p.Keys, key) }) {
-			exposed = append(exposed, fmt.Sprintf("as a follower, the reading of the whole ledger. Have the signers approve `quillway settings propose --remove-follower %s`.", key.Address()))
+		if r.drops(key) {
+			exposed = append(exposed, fmt.Sprintf("as a follower, the reading of the whole ledger%s. Have the signers approve `quillway settings propose --remove-follower %s`.", doubt, key.Address()))
 		}
 	}
-	return exposed, nil
+	return exposed
 }
 
 // otherAccounts names those of the owner's, in other currencies, in which an outgoing policy has a role. One that has never been paid

@@ -117,3 +117,11 @@ func TestAChangeOfKeysNamesAReplacedKeyThatIsAFollower(t *testing.T) {
 	s.quillway(0, "send "+follower+" 50USD --from dev:20")
 	require.Contains(s, s.quillway(1, "rekey "+follower+" --spender dev:31 --new-master dev:31"), "--remove-follower "+s.address(follower))
 }
+
+func TestAChangeOfKeysNamesEveryFollowerThatMayBeASpenderWhichNoHistoryShows(t *testing.T) {
+	settings, follower, staying := new(ledger.Settings), ledger.KeyOf(ledger.DevKey(1)), ledger.KeyOf(ledger.DevKey(2))
+	settings.SetPrivacy(ledger.Privacy{Private: true, Followers: []ledger.Key{follower, staying}})
+	exposed := replacement{isVague: true, staying: []ledger.Key{staying}}.followers(settings)
+	require.Len(t, exposed, 1)
+	require.Contains(t, exposed[0], follower.Address())
+}

@@ -58,6 +58,9 @@ takes effect once that is final, after about seven base blocks. Payments go on. 
 			if block != nil {
 				return began(block)
 			}
+			if err := proposal.CheckNewcomers(); err != nil {
+				return fmt.Errorf("nothing was submitted: %w", err)
+			}
 			if proposal.Sockets = peerSockets(); err == nil {
 				err = gatherApprovals(ctx, tally)
 			}

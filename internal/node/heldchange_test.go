@@ -19,9 +19,6 @@ func shortBaseIntervals(t *testing.T, ruleVersion uint32) *cluster {
 
 // The simulator's clock is a minute behind the signers'.
 func TestAChangeThatIsHeldForTheSimulatorsClockStaysHeldWhileTheSimulatorIsDown(t *testing.T) {
-	if knownbug.Expect(t, "the change went through") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c, down := shortBaseIntervals(t, datedRetirements), new(atomic.Bool)
 		time.Sleep(time.Minute)
@@ -37,6 +34,22 @@ func TestAChangeThatIsHeldForTheSimulatorsClockStaysHeldWhileTheSimulatorIsDown(
 		down.Store(true)
 		time.Sleep(30 * time.Second)
 		require.False(t, o.switched(), "the change went through")
+	})
+}
+
+func TestASimulatorThatIsDownHoldsUpNoChangeOfSignersIfItsClockWasRight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, down := newHandOverIn(t, shortBaseIntervals(t, datedRetirements)), new(atomic.Bool)
+		for _, h := range append(o.signers, o.heir) {
+			h.stop()
+			h.config.Source = downSource{h.config.Source, down}
+			h.start()
+		}
+		o.awaitBlocks(2)
+		down.Store(true)
+		time.Sleep(time.Minute)
+		require.NoError(t, o.gateway.OfferSwitch(o.change))
+		o.until("the set has changed", o.switched)
 	})
 }
 

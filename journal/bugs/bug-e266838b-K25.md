@@ -6,6 +6,6 @@
 
 **Cause.** A gateway with no chain cannot tell a loser from a backup.
 
-**Fix.** The next step of the guide, `acknowledge-alarms`, can: the gateway has the alarm for a rival chain, and its chain is gone. It now refuses until the bucket ends at a final block or where `set-aside` left it, or has the rival's block. Setting the blocks aside unasked was rejected, since a gateway on the winning chain may share that bucket. **Still open:** a keeper that never raised the alarm, or whose alarm was cleared or deleted first, leaves no sign.
+**Fix.** The next step of the guide, `acknowledge-alarms`, can: the gateway has the alarm for a rival chain, and its chain is gone. It now refuses until the bucket ends at a final block or where `set-aside` left it, or has the rival's block. Setting the blocks aside unasked was rejected, since a gateway on the winning chain may share that bucket. It later lost the need for the alarm: that the command is run on a gateway with no chain is sign enough, and one whose chain was deleted for another reason is told to start first. **Still open:** if the command is left out, or run too early, the next start looks just like a restore.
 
-**Tests.** `TestAKeeperThatGaveItsChainUpStaysHaltedUntilThatIsOutOfItsBucket`.
+**Tests.** `TestAKeeperThatGaveItsChainUpStaysHaltedUntilThatIsOutOfItsBucket`, `TestAKeeperThatNeverSawTheRivalChainIsToldToSetItsOwnAsideToo`.

@@ -8,6 +8,6 @@ Found by a model that tested the fix of [keys-8](bug-e266838b-keys-8.md), and wr
 
 **Fix.** A row for the network's own account marks it too, since only fees fill that account. Such a file needs `--private` or `--private=false`. The check lists each setting that differs from the file's, and fails if privacy has gone, unless it is given `--now-open`. Other changes only print, since a founder may make them by the guide and the signers can undo them.
 
-**What is left.** A chain that never took a fee has no such row.
+**A second fix.** A chain that never took a fee had no such row. A private network's file now always has it, with an amount of 0 if need be. To demand `--private` or `--private=false` of every hand-made file would have broken each founding by the released guide.
 
-**Tests.** `TestLastBalancesThatHaveLostTheirNotesAreKnownByTheirFees` and `TestACheckShowsWhatTheFounderHasChangedAndStopsAPrivateNetworkFromOpening`.
+**Tests.** `TestLastBalancesThatHaveLostTheirNotesAreKnownByTheirFees`, `TestLastBalancesWithNoNotesAndNoFeesFoundNoOpenNetwork` and `TestACheckShowsWhatTheFounderHasChangedAndStopsAPrivateNetworkFromOpening`.

@@ -69,16 +69,17 @@ func (s *state) At(position uint64) (ledger.Key, ledger.Account) {
 	}
 }
 
-// Books are the replayed accounts after the last block, with the settings that it leaves in force.
+// Books are the replayed accounts after the last block, with the signers and settings that it leaves in force.
 type Books struct {
 	Genesis  *ledger.Genesis
+	Signers  *ledger.SignerSet
 	Settings *ledger.Settings
 	Height   uint64
 	Accounts *state
 }
 
 func (a *auditor) books() Books {
-	return Books{Genesis: a.Genesis, Settings: a.chain.settings, Height: a.chain.height(), Accounts: a.chain.state}
+	return Books{Genesis: a.Genesis, Signers: a.chain.next.SignerSet, Settings: a.chain.settings, Height: a.chain.height(), Accounts: a.chain.state}
 }
 
 // mayBeBehind says why a block above the chain that was read may have been confirmed, or returns nil.

@@ -53,5 +53,5 @@ func (r *Report) WriteBalances(out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return closing.Books{Genesis: b.Genesis, Settings: b.Settings, Height: b.Height, Accounts: b.Accounts}.Write(out)
+	return closing.Books{Genesis: b.Genesis, Signers: b.Signers, Settings: b.Settings, Height: b.Height, Accounts: b.Accounts}.Write(out)
 }

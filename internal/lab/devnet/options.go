@@ -55,7 +55,7 @@ type Options struct {
 	// Openers implies Money. It gives each currency two openers in place of a reserve: the accounts of the key ledger.DevOpener, and
 	// of the last key, which is the faucet's.
 	Openers bool
-	// Private founds a private network, whose one follower is ledger.DevFollower.
+	// Private founds a private network, whose followers are ledger.DevFollower and the nodes that are no members.
 	Private bool
 	// AnySimulator leaves the simulator's key out of the settings, so that a test can mine the base chain itself; it saves no
 	// time. It is off because nodes then believe a stranger's simulator too. See journal/signing-the-simulator.md.

@@ -23,9 +23,10 @@ type Accounts interface {
 	At(position uint64) (ledger.Key, ledger.Account)
 }
 
-// Books are a chain's accounts after its last block, with the settings that the block leaves in force.
+// Books are a chain's accounts after its last block, with the signers and settings that the block leaves in force.
 type Books struct {
 	Genesis  *ledger.Genesis
+	Signers  *ledger.SignerSet
 	Settings *ledger.Settings
 	Height   uint64
 	Accounts Accounts
@@ -61,7 +62,7 @@ func (b Books) Write(out io.Writer) error {
 		_, _ = w.WriteString(totals[number].notes(number, c))
 	}
 	_, _ = w.WriteString(noteOfPockets(b.admittedPockets()))
-	_, _ = w.WriteString(noteOfSettings(KeptSettings(b.Settings, b.Genesis)))
+	_, _ = w.WriteString(noteOfSettings(b.keptSettings()))
 	_, _ = w.WriteString(header)
 	for pocket := range b.admittedPockets() {
 		_, _ = w.WriteString(PocketMark + pocket.Address() + "\n")
@@ -118,7 +119,8 @@ func (b Books) rows(currencies int) iter.Seq[row] {
 				return
 			}
 		}
-		if strays := gains[ledger.NetworkAccount]; strays > 0 && !feesListed {
+		// No hand-made file has this row. So a private network's is still known by it, and founds no open one, if its notes are lost.
+		if strays := gains[ledger.NetworkAccount]; !feesListed && (strays > 0 || b.Settings.Private()) {
 			yield(row{key: ledger.NetworkAccount, amount: strays})
 		}
 	}

@@ -28,6 +28,15 @@ func KeptSettings(s *ledger.Settings, genesis *ledger.Genesis) *ledger.Settings 
 	return &kept
 }
 
+// keptSettings also leaves out the followers that are old nodes, whose machines may be lost or stolen.
+func (b Books) keptSettings() *ledger.Settings {
+	kept := KeptSettings(b.Settings, b.Genesis)
+	if kept.Private() {
+		kept.DropFollowers(append(ledger.MemberKeys(b.Signers, b.Settings), b.Settings.Additions().Joining...))
+	}
+	return kept
+}
+
 // The settings follow their hash, in words that are too short to be taken for an address, and lines that fit a spreadsheet's cell.
 const (
 	settingsLabel           = "# Settings:"

@@ -1,6 +1,7 @@
 package closing
 
 import (
+	"bytes"
 	"reflect"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 // fill gives every field below a value something other than zero.
@@ -69,3 +71,21 @@ func TestTheLargestSettingsFitTheHeadAndNoLineOfThemCanBeLostUnnoticed(t *testin
 		require.ErrorContains(t, err, "get a whole copy")
 	}
 }
+
+func TestNoOldNodeIsHandedOnAsAFollower(t *testing.T) {
+	signers, key := ledgertest.NewSigners(0, 1).Set, func(name string) ledger.Key { return ledger.KeyOf(ledgertest.Key(name)) }
+	old := &ledger.Settings{
+		RuleVersion: ledger.NewestRuleVersion, Standing: ledger.Members{{Key: key("producer")}}, Gateways: ledger.Members{{Key: key("gateway")}},
+		More: ledger.Additions{Joining: []ledger.Key{key("newcomer")}}.More(),
+	}
+	old.SetPrivacy(ledger.Privacy{Private: true, Followers: []ledger.Key{signers.Signers[0].Key, key("producer"), key("gateway"), key("newcomer"), key("auditor")}})
+	var file bytes.Buffer
+	require.NoError(t, Books{Genesis: &ledger.Genesis{Signers: signers}, Signers: signers, Settings: old, Accounts: noAccounts{}}.Write(&file))
+	kept, err := SettingsOf(file.Bytes())
+	require.NoError(t, err)
+	require.Equal(t, ledger.Privacy{Private: true, Followers: []ledger.Key{key("auditor")}}, kept.Additions().Privacy)
+}
+
+type noAccounts struct{ Accounts }
+
+func (noAccounts) Len() uint64 { return 0 }

@@ -84,7 +84,8 @@ func TestLinksLeadPastLostHeadsAndNoFlagPassesOverASoundSnapshot(t *testing.T) {
 		options := archive.Options{Bucket: bucket.Folder{FS: vfs.Default, Dir: in}, Lost: []chain.Span{{First: 1, Last: 63}}}
 		report, err := archive.Verify(t.Context(), options, ledger.Key{}, r.Genesis, true)
 		require.NoError(t, err)
-		require.Equal(t, isWhole, len(report.Faults) == 0, report.Faults)
+		require.Contains(t, report.Faults[0], "a change of signers or settings", "the survivor has those, and a restore would not")
+		require.Equal(t, isWhole, len(report.Faults) == 1, report.Faults)
 	}
 	survivor = r.survivor(producer, 3)
 	survivor.buckets, survey.GiveUpAfter = []string{dir}, 0

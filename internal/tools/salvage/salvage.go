@@ -36,7 +36,7 @@ func Write(ctx context.Context, node *service.Stopped, survey Survey, out io.Wri
 	if err != nil {
 		return nil, err
 	}
-	books := closing.Books{Genesis: node.Chain.Tip().Genesis, Settings: d.settings()}
+	books := closing.Books{Genesis: node.Chain.Tip().Genesis, Signers: d.signers(), Settings: d.settings()}
 	if books.Height, err = d.lastHeight(survey); err != nil {
 		return nil, err
 	}
@@ -47,6 +47,16 @@ func Write(ctx context.Context, node *service.Stopped, survey Survey, out io.Wri
 		books.Accounts = state
 		return books.Write(out)
 	})
+}
+
+// signers returns those in force after the last block that has been found.
+func (d *disk) signers() *ledger.SignerSet {
+	for _, block := range slices.Backward(d.signed) {
+		if block.Switch != nil && block.Switch.Signers != nil {
+			return block.Switch.Signers
+		}
+	}
+	return d.Chain.Tip().Signers
 }
 
 // settings returns those in force after the last block that has been found.

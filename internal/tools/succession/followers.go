@@ -43,3 +43,22 @@ func describeReaders(s *ledger.Settings) string {
 	}
 	return text
 }
+
+// leavers returns the keys of the members that would have no role left.
+func (p *Proposal) leavers() []ledger.Key {
+	return without(ledger.MemberKeys(p.Current, p.CurrentSettings), ledger.MemberKeys(p.Next, p.Settings))
+}
+
+func without(keys, others []ledger.Key) []ledger.Key {
+	return slices.DeleteFunc(keys, func(key ledger.Key) bool { return slices.Contains(others, key) })
+}
+
+// describeLeavingReaders names what an approver would miss, since the list of followers need not change for it.
+func (p *Proposal) describeLeavingReaders() (text string) {
+	for _, key := range p.leavers() {
+		if slices.Contains(p.Settings.Additions().Privacy.Followers, key) {
+			text += fmt.Sprintf("The member with the key %s leaves, and would still read the whole ledger as a follower. If that is not meant, propose the change again.\n\n", key)
+		}
+	}
+	return text
+}

@@ -34,10 +34,10 @@ func TestOneRoundOfApprovalsCoversANoticeAndItsChange(t *testing.T) {
 	require.NoError(t, genesis.Tip().After(ledger.Signed{Head: notice.Head}).CheckSwitch(changes[1]))
 }
 
-func TestUnderEarlierRulesAnApproverIsToldThatNewMembersGetNoNotice(t *testing.T) {
-	proposal := must(draft(firstRules, nil, Edits{Add: heirs.Set.Signers[:1]}))
+func TestAnEarlierReleasesProposalOfNewMembersWithNoNoticeFailsItsCheck(t *testing.T) {
+	proposal := must(ParseProposal(firstRules, must(draft(firstRules, nil, Edits{Add: heirs.Set.Signers[:1]})).Bytes()))
 	require.Nil(t, proposal.Notice)
-	require.Contains(t, proposal.Describe(), "Switch to rule version 3 first")
+	require.ErrorContains(t, proposal.CheckNewcomers(), "--rule-version 3")
 }
 
 func TestApprovalsAreVoidOnceAnotherProposalsNoticeIsGiven(t *testing.T) {
