@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/ledger"
 )
 
 func TestOnAPrivateNetworkOtherUsersReadOnlyThePaperworkThatCommandsWrite(t *testing.T) {
@@ -36,4 +39,16 @@ func TestAPrivateDevnetWithOutsidersBecomesReadyAndPays(t *testing.T) {
 	t.Parallel()
 	s := withMoney(t, func(o *devnet.Options) { o.Private, o.Outsiders = true, 1 })
 	s.quillway(0, "send dev:21 1.00 --from dev:20")
+}
+
+func TestAPrivateDevnetCanBeAuditedAfterItsFollowersKeysHaveChanged(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "or its keys have changed") {
+		return
+	}
+	s := withMoney(t, func(o *devnet.Options) { o.Private = true })
+	follower := fmt.Sprint("dev:", ledger.DevFollower)
+	s.quillway(0, "send "+follower+" 50USD --from dev:20")
+	s.quillway(0, "rekey "+follower+" --spender dev:31 --new-master dev:31 --leave-exposed")
+	s.quillway(0, "audit --dir devnet")
 }
