@@ -182,6 +182,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [One signature for many payments](bulk-transfers.md)
 - [What a quick block costs a signer](cheap-blocks.md)
 - [Checking the window of heights](checking-the-window.md)
+- [Claims and bars in the replicas' queue](claims-and-bars-in-the-queue.md)
 - [Comparing a file with what its payout has signed](comparing-payouts.md)
 - [Complaints that carry their evidence](complaints-with-evidence.md)
 - [What the fixes cost](costs-of-the-fixes.md)
@@ -192,8 +193,10 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Draining a backlog with quick blocks](draining-quick-blocks.md)
 - [An election hands the turn over](elections-with-no-gap.md)
 - [Every node keeps every block's hash](every-hash.md)
+- [Exact nonces for lone orders](exact-nonces-for-lone-orders.md)
 - [Each nonce needs a source at hand](explained-nonces.md)
 - [Nodes hush the peers that they do not need](fewer-frames.md)
+- [Each figure of the performance page, with its runs](figures-and-their-runs.md)
 - [Following the recovery guide](following-the-recovery-guide.md)
 - [Freezes take turns](freezes-take-turns.md)
 - [A gateway at twenty blocks a second](gateway-at-quick-blocks.md)
@@ -206,6 +209,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Looping the tests to find those that fail by chance](looping-the-tests.md)
 - [Two drills in simulated time had no margin](margins-in-simulated-time.md)
 - [Narrow stripes for small, quick blocks](narrow-stripes.md)
+- [Promises that were narrowed, and what users gained](narrowed-promises.md)
 - [No maintenance window](no-maintenance-window.md)
 - [Numbering a receiver's rows in turn](numbering-in-turn.md)
 - [Old against new](old-against-new.md)
@@ -237,6 +241,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Spare Bitcoin nodes](spare-bitcoin-nodes.md)
 - [Sparing retries, and a load that lives through an outage](sparing-retries.md)
 - [Starved nodes, outages and turns](starved-nodes-and-turns.md)
+- [Putting back the tests that were made easier](strict-tests.md)
 - [Suspicions about the connectors](suspicions-about-connectors.md)
 - [Suspected wrong answers about gateways](suspicions-about-gateways.md)
 - [Suspicions about storage](suspicions-about-storage.md)

@@ -756,6 +756,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [An open wallet paid a fee that had just been lowered](a-remembered-fee-that-was-lowered.md)
 - [A snapshot made the ledger forget refs](a-snapshot-made-the-ledger-forget-refs.md)
 - [A spare Bitcoin node on another chain took over for good](a-spare-on-another-chain-took-over.md)
+- [A block that straggled in during a stall took its gateway out of service](a-straggling-block-sent-wallets-on.md)
 - [An anchor outran the buckets, and the alarm called it forged](an-anchor-outran-the-buckets.md)
 - [The audit counted an anchor that skipped a switch of settings](audit-counted-a-skipping-anchor.md)
 - [A wallet whose book was far behind read it from the start in every call](book-read-from-its-start.md)
@@ -764,6 +765,8 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Six ways in which refs on the chain paid twice or answered wrongly](breaking-refs.md)
 - [A gateway said `behind` for a final receipt](bug-behind-its-own-blocks.md)
 - [The drill `cut-off` expected a token to count after an anchor had landed](bug-cut-off-drill-and-anchors.md)
+- [A restart of a slow base role let a held change of signers through](bug-e266838b-B3.md)
+- [An earlier release's proposal could still add a member with no notice](bug-e266838b-B6.md)
 - [An approved payout paid a receiver that was frozen after the draft](bug-e266838b-K10.md)
 - [A payout that was cancelled on another machine went on with its pending rows](bug-e266838b-K12.md)
 - [bucket verify passed a copy that lacked its newest objects](bug-e266838b-K13.md)
@@ -775,6 +778,8 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [The loser's keeper fetched the losing chain back from its bucket](bug-e266838b-K25.md)
 - [Nobody could approve between a notice and its change](bug-e266838b-K28.md)
 - [A mistaken rollback destroyed a signer's votes](bug-e266838b-K3.md)
+- [With quick blocks, an election waited for a dead winner for good](bug-e266838b-K32.md)
+- [With quick blocks, a censor could hold a payment for over 8 s](bug-e266838b-K33.md)
 - [A row that said `pesos` paid dollars](bug-e266838b-K4.md)
 - [A stop that met an election made three turns in a row](bug-e266838b-K40.md)
 - [A request that its second gateway refused waited for a frozen first](bug-e266838b-K41.md)
@@ -794,7 +799,17 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [set-aside needed rights that the manual does not ask for](bug-e266838b-backups-8.md)
 - [A bank file's charges were ignored, and its day was the machine's](bug-e266838b-bank-files.md)
 - [Last balances with no notes founded an open network, and no check showed it](bug-e266838b-bare-last-balances.md)
+- [One old transfer in a batch had the new ones refused](bug-e266838b-batch-beside-an-old-status.md)
 - [After a refounding, `cancel --all` left what was pending from below rule version 4](bug-e266838b-cancel-all-and-old-rows.md)
+- [A rekey that was rejected for a reused ref barred nothing](bug-e266838b-clerks-1.md)
+- [After a restore, the unfreeze behind a rejected rekey was confirmed](bug-e266838b-clerks-2.md)
+- [A held-back hold's claim lacked its pocket's reserves](bug-e266838b-clerks-3.md)
+- [One hanging gateway stopped a private network's queue for minutes](bug-e266838b-clerks-4.md)
+- [Uncovered orders held up a freeze, and let sound orders expire](bug-e266838b-clerks-5.md)
+- [`cancel ID` left the rows of a begun order payable](bug-e266838b-clerks-6.md)
+- [`cancel --all` missed a pending rekey, freeze or unfreeze](bug-e266838b-clerks-7.md)
+- [`cancel --all` missed a seizure or a take that the key had signed](bug-e266838b-clerks-8.md)
+- [Between two calls for a slow payment, a later order's close took its last cent](bug-e266838b-clerks-9.md)
 - [A keeper that started before its bucket was mounted never stood in](bug-e266838b-coldstart-1.md)
 - [One unreadable object stopped a keeper's tail and snapshots](bug-e266838b-coldstart-10.md)
 - [One dead bucket that two gateways shared held a cold start up for good](bug-e266838b-coldstart-2.md)
@@ -812,6 +827,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [`rekey` did not say that a replaced key was still a follower](bug-e266838b-doors-1.md)
 - [A stranger could learn whether an address was a customer's](bug-e266838b-doors-2.md)
 - [A stranger's refused change of keys cost a look-up for each generation](bug-e266838b-doors-3.md)
+- [A dry run passed a file that the balance did not cover](bug-e266838b-dry-run-and-funds.md)
 - [The explorer misled in eight ways](bug-e266838b-explorer.md)
 - [A new notifier missed deposits if a fast clock had dated its first accounts](bug-e266838b-first-accounts-by-a-fast-clock.md)
 - [One gateway's word that a receiver was frozen had an order rejected for good](bug-e266838b-frozen-by-one-gateways-word.md)
@@ -821,6 +837,10 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [Lowering `max_block_bytes` below a pending bulk transfer's size stopped all payments](bug-e266838b-inputs-4.md)
 - [Transfers that cost nothing made honest producers lose turn after turn](bug-e266838b-inputs-6.md)
 - [The audit passed a chain on which a ref was paid twice](bug-e266838b-k47.md)
+- [Damaged objects that were given up held up every later cold start](bug-e266838b-keepers-1.md)
+- [A stolen signer that was removed still read the whole private ledger](bug-e266838b-keepers-2.md)
+- [A refounding made the lost members' keys followers of the new network](bug-e266838b-keepers-3.md)
+- [Any user of the machine could read a private bucket's opening balances](bug-e266838b-keepers-4.md)
 - [On a private network with openers, an admitted account could not be paid](bug-e266838b-keys-1.md)
 - [A replica with the firm's next key rejected customers' changes of keys](bug-e266838b-keys-10.md)
 - [A follower who was named by her link got her stolen key listed](bug-e266838b-keys-11.md)
@@ -865,6 +885,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [One failed call stranded a node on a stale spare Bitcoin node for a minute](bug-e266838b-marks-5.md)
 - [A stream went on without telling of a reorg that took its anchor away](bug-e266838b-marks-6.md)
 - [A wait for `final` hung at a gateway that knew that it could not answer](bug-e266838b-marks-7.md)
+- [An order that waited for its opener or its signer lost its funds to a later one](bug-e266838b-orders-with-no-claim.md)
 - [Three differences from banks' files and from Bitcoin Core](bug-e266838b-outside-formats.md)
 - [An approved payout was paid again from another account](bug-e266838b-payouts-1.md)
 - [`--record-checked` passed payments that it had never listed](bug-e266838b-payouts-10.md)
@@ -899,6 +920,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A ref from NewRef that was older than a hole could be neither paid nor closed](bug-e266838b-phones-7.md)
 - [After a hole, the Python client paid no named ref](bug-e266838b-phones-8.md)
 - [A dry run left 0 to pay of a payout that was wholly unpaid](bug-e266838b-phones-9.md)
+- [A private devnet with outsiders never became ready](bug-e266838b-private-devnet-with-outsiders.md)
 - [A link was paid after it had expired](bug-e266838b-public-1.md)
 - [On a bucket that keeps versions, the tail stopped after ten days](bug-e266838b-public-2.md)
 - [A master was made from a passkey that could never leave its device](bug-e266838b-public-3.md)
@@ -909,6 +931,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [The upgrade from version 5 waited without limit, and stopped the running replicas](bug-e266838b-queues-3.md)
 - [An unfreeze overtook an earlier rekey, and the stolen key spent](bug-e266838b-queues-4.md)
 - [After a refounding, a refund's retry failed with a bare `not_found`](bug-e266838b-refund-after-a-refounding.md)
+- [Incoming passed over deposits in replaced blocks that brought as much](bug-e266838b-replaced-blocks.md)
 - [A client that sent many paid batches again never got an answer to any](bug-e266838b-resent-batches-never-finish.md)
 - [A cold start replaced blocks that its bucket said it had had](bug-e266838b-restores-1.md)
 - [verify passed a bucket whose snapshot had lost its mandate](bug-e266838b-restores-2.md)
@@ -983,6 +1006,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A book that e266838b had reconciled stopped after the upgrade](bug-e266838b-verdicts-3.md)
 - [A clock that was stepped forward stretched every later deadline](bug-e266838b-verdicts-4.md)
 - [A hole that e266838b had accepted was forgotten, and a ref in the record was paid again](bug-e266838b-verdicts-5.md)
+- [`bucket verify` passed three kinds of bucket that a restore could not use](bug-e266838b-verify-past-lost-heads.md)
 - [TypeScript's `sendAll` paid, and then threw](bug-e266838b-wallets-1.md)
 - [On a refounded network, a pending payment with no ref could never be decided](bug-e266838b-wallets-10.md)
 - [After the switch, `Check` called paid rows rejected, and pending rows were closed](bug-e266838b-wallets-11.md)
@@ -1015,9 +1039,11 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A replica that had been paused gave a held-back order's funds to a later one](bug-steps-7.md)
 - [Busy signers all but stopped serving blocks](busy-signers-stop-serving-blocks.md)
 - [After an outage, a wallet's oldest calls could sign last](calls-signed-out-of-order-after-an-outage.md)
+- [A cold start waited until the slowest gateway had opened its data](cold-start-waited-for-a-gateway.md)
 - [Some connections took minutes to notice that the other end was gone](dead-connections.md)
 - [A dead keeper was not named](dead-keeper-not-named.md)
 - [Interfaces dropped fields that could change what was meant](dropped-fields.md)
+- [Fast clocks and short deadlines slowed the chain to a block in each lap](fast-clocks-slowed-the-chain.md)
 - [A wallet with a few payments open waited twice as long at a slow gateway](few-payments-waited-at-a-slow-gateway.md)
 - [A forged `NewRef` text could have its ref paid twice](forged-new-ref.md)
 - [Where the HTTP/2 server and the Bitcoin wallet departed from their standards](http2-and-bitcoin.md)
@@ -1042,8 +1068,10 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [An upgrade of the tables waited for a backup, and stopped all replicas](replicas-upgrade-behind-a-backup.md)
 - [Rows of a bulk transfer passed for paid](rows-that-passed-for-paid.md)
 - [A row stayed pending for good after a refounding](rows-unheard-at-a-refounding.md)
+- [A node could hang for ever as it stopped](stop-hung-on-a-slot.md)
 - [Publishing trusted an old accept, and a cancel missed a payout's rows](unnamed-accepts-and-payout-names.md)
 - [A row that said MXN was paid in dollars](unnamed-cells.md)
+- [A signer that was wiped just before a switch could be convicted of voting twice](wiped-signer-convicted-after-a-switch.md)
 - [Two alarms accused honest signers that had lost a disk](wrong-alarms-after-a-loss.md)
 
 <!-- end -->
