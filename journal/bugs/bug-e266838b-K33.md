@@ -20,13 +20,13 @@ The longest wait in seconds, least to most, over ten runs of whole nodes in simu
 | No proposal that every quorum would refuse, and no resigning to the censor | 2.0 to 2.6 | 2.6 to 12.9 |
 | **That, and twice the slack at its first try** | **1.9 to 2.6** | **2.5 to 7.6** |
 
-Only a ring of two has these rules, and only on several gateways' complaints. In a longer one, hostile producers in a row would each add 1.25 s to one wait.
+In 70 more runs with syncs of 200 ms, 66 had at most 2.6 s and four had 5.3 s, which we did not trace. Only a ring of two has these rules, and only on several gateways' complaints. In a longer one, hostile producers in a row would each add 1.25 s to one wait.
 
 Our first rule for refusals went by the last lock that each signer had ever reported. That would have stopped the chain once signers had given a lost block up. It now goes by their last reports in the turn.
 
 ## After an outage
 
-A gateway's ceiling began at the backlog's wait, so a minute's outage excused 31 s. An overload kept a producer for 15 to 24 s. Now no transfer waits for seven slacks of one rung without a complaint, and an overload's allowance ends after eight.
+A gateway's ceiling began at the backlog's wait, so a minute's outage excused 31 s. An overload kept a producer for 15 to 24 s. Now no transfer waits for seven slacks of one rung without a complaint, and an overload's allowance ends after eight. On real processes, in one run after an outage of 40 s, a censor amid a flood kept its turn for 7.2 s.
 
 We did not build a test of the order in which a gateway is served. A censor can keep the order and serve slowly, and an honest producer lets wallets pass a bulk sender.
 
