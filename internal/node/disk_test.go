@@ -24,6 +24,7 @@ import (
 	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 // A smallDisk says that it has 100 MB left.
@@ -34,7 +35,7 @@ func (smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestASignerSaysHowManyDaysItsDiskHasLeftWhenAnchorsStall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c := newClusterUnder(t, ledger.FirstRuleVersion, 1)
 		c.genesis.Base.IntervalMillis = 1000 // and nobody mines
 		signer := c.signers[0]
@@ -42,7 +43,11 @@ func TestASignerSaysHowManyDaysItsDiskHasLeftWhenAnchorsStall(t *testing.T) {
 		c.start()
 		c.confirm(0)
 		time.Sleep(5 * time.Second) // since a rate takes two blocks
-		require.Equal(t, causeNoKeeper, signer.DiskOutlook().Cause, "finality is not late yet")
+		cause := causeNoKeeper
+		if c.genesis.Settings.NamesKeepers() {
+			cause = causeNoneNamed
+		}
+		require.Equal(t, cause, signer.DiskOutlook().Cause, "finality is not late yet")
 
 		time.Sleep(time.Minute)
 		outlook := signer.DiskOutlook()
@@ -164,11 +169,50 @@ func (d fillingDisk) usageOf(totalBytes uint64) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: totalBytes - min(usedBytes, totalBytes), TotalBytes: totalBytes}, nil
 }
 
+// listDeadKeeper adds a gateway that never runs. It and the live one keep history, under any rules.
+func (c *cluster) listDeadKeeper() {
+	s := &c.genesis.Settings
+	s.Gateways = append(slices.Clone(s.Gateways), ledger.Member{Name: "dead", Key: ledger.Key{0xff}})
+	if s.NamesKeepers() {
+		s.SetKeepers(s.Gateways.Keys())
+		s.SpareSomeKeepers()
+	}
+}
+
+// withoutDeadKeeper leaves too few gateways for the settings to name any keeper.
+func withoutDeadKeeper(s ledger.Settings) ledger.Settings {
+	s.Gateways = s.Gateways[:1]
+	return withNoKeepers(s)
+}
+
+func withNoKeepers(s ledger.Settings) ledger.Settings {
+	if s.NamesKeepers() {
+		s.SetKeepers(nil)
+		s.SetCopies(0)
+	}
+	return s
+}
+
 func TestSignersThatADeadGatewayHasFilledCanStillUnlistIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, ballastBytes := newClusterUnder(t, ledger.FirstRuleVersion, 1), new(atomic.Uint64)
 		alive := c.genesis.Settings
-		c.genesis.Settings.Gateways = append(slices.Clone(alive.Gateways), ledger.Member{Name: "dead", Key: ledger.Key{0xff}})
+		c.listDeadKeeper()
+		if alive.NamesKeepers() { // then there must be two, so a third gateway takes the dead one's place
+			third := &host{cluster: c, config: c.gateway.config}
+			third.config.Key, third.config.FS = ledgertest.Key("third"), vfs.NewMem()
+			third.config.Connect = func(handler peer.Handler) (peer.Network, error) { return c.plug(third.key(), handler), nil }
+			third.config.ConnectEarly = third.config.Connect
+			third.archives(false)
+			founded, member := &c.genesis.Settings, ledger.Member{Name: "third", Key: third.key()}
+			keepers := founded.Gateways.Keys()
+			founded.Gateways, alive.Gateways = append(founded.Gateways, member), append(slices.Clone(alive.Gateways), member)
+			founded.SetKeepers(keepers)
+			alive.SetKeepers(alive.Gateways.Keys())
+			alive.SpareSomeKeepers()
+			third.start()
+			t.Cleanup(func() { third.stop() })
+		}
 		signer := c.signers[0]
 		require.NoError(t, signer.config.FS.MkdirAll("data", 0o700))
 		signer.config.FS = fillingDisk{signer.config.FS, ballastBytes}
@@ -195,7 +239,7 @@ func TestSignersThatADeadGatewayHasFilledCanStillUnlistIt(t *testing.T) {
 func newFilling(t *testing.T, prepare func(*cluster)) (c *cluster, leave func(signer int, freeBytes uint64), unlist func()) {
 	c = newClusterUnder(t, ledger.FirstRuleVersion, 1, 1, 1, 1)
 	alive, ballastBytes := c.genesis.Settings, make([]atomic.Uint64, len(c.signers))
-	c.genesis.Settings.Gateways = append(slices.Clone(alive.Gateways), ledger.Member{Name: "dead", Key: ledger.Key{0xff}})
+	c.listDeadKeeper()
 	for i, signer := range c.signers {
 		require.NoError(t, signer.config.FS.MkdirAll("data", 0o700))
 		signer.config.FS = fillingDisk{signer.config.FS, &ballastBytes[i]}
@@ -218,7 +262,7 @@ const lowBytes, fullBytes = 12_000, 6_200
 
 // Disks fill at different times, so nearly 30% of the weight is far behind by the time that blocks stop.
 func TestASignerThatFilledFirstStillHelpsToUnlistADeadGateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, leave, unlist := newFilling(t, func(*cluster) {})
 		leave(0, fullBytes)
 		time.Sleep(60 * c.genesis.BlockInterval())
@@ -239,7 +283,7 @@ func TestASignerThatFilledFirstStillHelpsToUnlistADeadGateway(t *testing.T) {
 }
 
 func TestSignersThatHaveSpentTheirReserveStillVoteOnTheChangeItself(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, leave, unlist := newFilling(t, func(*cluster) {})
 		time.Sleep(c.genesis.BlockInterval() / 2)
 		for i := range c.signers {
@@ -252,7 +296,7 @@ func TestSignersThatHaveSpentTheirReserveStillVoteOnTheChangeItself(t *testing.T
 
 // Producers never leave out a change that needs no vouching, so one that these signers refused would keep the unlisting out.
 func TestAChangeOfPricesDoesNotKeepSpentSignersFromUnlistingADeadGateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, leave, _ := newFilling(t, func(*cluster) {})
 		time.Sleep(c.genesis.BlockInterval() / 2)
 		for i := range c.signers {
@@ -263,8 +307,7 @@ func TestAChangeOfPricesDoesNotKeepSpentSignersFromUnlistingADeadGateway(t *test
 		next.MinFee++
 		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, nil, &next)))
 		c.until("the fee has changed", func() bool { return c.gateway.Chain().Tip().NextEpochNumber() == 1 })
-		alive := next
-		alive.Gateways = next.Gateways[:1]
+		alive := withoutDeadKeeper(next)
 		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 2, nil, &alive)))
 		c.until("the dead gateway is unlisted", func() bool { return len(c.gateway.Chain().Tip().Settings.Gateways) == 1 })
 	})
@@ -272,7 +315,7 @@ func TestAChangeOfPricesDoesNotKeepSpentSignersFromUnlistingADeadGateway(t *test
 
 // Producers put a change that needs vouching behind the others once it has failed.
 func TestAChangeThatSpentSignersRefuseDoesNotKeepThemFromUnlistingADeadGateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, leave, unlist := newFilling(t, func(*cluster) {})
 		time.Sleep(c.genesis.BlockInterval() / 2)
 		leave(0, 0)
@@ -286,7 +329,7 @@ func TestAChangeThatSpentSignersRefuseDoesNotKeepThemFromUnlistingADeadGateway(t
 }
 
 func TestAFullSignersReserveOutlastsAnyGrowthOfTheBaseChain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, leave, _ := newFilling(t, func(*cluster) {})
 		copyBytes := func() int64 {
 			info, err := c.signers[0].config.FS.Stat("data/base/blocks")
@@ -304,7 +347,7 @@ func TestAFullSignersReserveOutlastsAnyGrowthOfTheBaseChain(t *testing.T) {
 }
 
 func TestASignerThatFilledBeforeAnEarlierSwitchStillHelpsToUnlistADeadGateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, leave, _ := newFilling(t, func(*cluster) {})
 		leave(0, fullBytes)
 		time.Sleep(10 * time.Second)
@@ -315,8 +358,7 @@ func TestASignerThatFilledBeforeAnEarlierSwitchStillHelpsToUnlistADeadGateway(t 
 		leave(1, lowBytes)
 		time.Sleep(10 * time.Second)
 		c.signers[3].stop()
-		alive := next
-		alive.Gateways = next.Gateways[:1]
+		alive := withoutDeadKeeper(next)
 		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 2, nil, &alive)))
 		c.until("the dead gateway is unlisted", func() bool { return len(c.gateway.Chain().Tip().Settings.Gateways) == 1 })
 	})
@@ -324,7 +366,7 @@ func TestASignerThatFilledBeforeAnEarlierSwitchStillHelpsToUnlistADeadGateway(t 
 
 // A signer can approve a change only once it has been level with the anchors since the last.
 func TestAFullSignerCatchesUpWithTheAnchorsAfterASwitchAndThenStaysBehind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, leave, _ := newFilling(t, func(*cluster) {})
 		full, next := c.signers[0], c.genesis.Settings
 		leave(0, fullBytes)
@@ -345,7 +387,7 @@ func TestAFullSignerCatchesUpWithTheAnchorsAfterASwitchAndThenStaysBehind(t *tes
 }
 
 func TestASignerWhoseReserveCannotHoldWhatItMissedStillHelpsToUnlistADeadGateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, leave, unlist := newFilling(t, func(*cluster) {})
 		leave(0, fullBytes)
 		c.until("the others are some way on", func() bool { return c.gateway.Chain().Tip().Height >= 25 })
@@ -376,7 +418,7 @@ func TestASignerWhoseReserveCannotHoldTheHeadsThatItMissedStillHelpsToUnlistADea
 	if knownbug.Expect(t, "gave up waiting until the dead gateway is unlisted") {
 		return
 	}
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, leave, unlist := newFilling(t, func(c *cluster) { c.signers[0].config.FS = headsDisk{c.signers[0].config.FS.(fillingDisk), 1} })
 		leave(0, fullBytes)
 		time.Sleep(50 * c.genesis.BlockInterval())
@@ -389,10 +431,13 @@ func TestASignerWhoseReserveCannotHoldTheHeadsThatItMissedStillHelpsToUnlistADea
 
 func TestASignerThatHasLongBeenFullSkipsOldHeadsToHelpUnlistADeadGateway(t *testing.T) {
 	for _, restart := range slices.Compact([]bool{false, !testing.Short()}) {
-		synctest.Test(t, func(t *testing.T) {
+		oldAndNew(t, func(t *testing.T) {
 			c, leave, unlist := newFilling(t, func(c *cluster) {
-				full := &c.signers[0].config
-				full.FS, full.TraceBlocks = headsDisk{full.FS.(fillingDisk), 12}, 1
+				full, smaller := &c.signers[0].config, uint64(12)
+				if c.genesis.Settings.Has(ledger.SignedStatus) { // whose heads and blocks are a seventh larger
+					smaller = 15
+				}
+				full.FS, full.TraceBlocks = headsDisk{full.FS.(fillingDisk), smaller}, 1
 			})
 			full := c.signers[0]
 			leave(0, fullBytes)
@@ -424,7 +469,7 @@ func TestASignerThatHasLongBeenFullSkipsOldHeadsToHelpUnlistADeadGateway(t *test
 
 // unlistsAfterTheBaseChainGrows has 64 base blocks come while a signer is full, and then needs that signer's vote.
 func unlistsAfterTheBaseChainGrows(t *testing.T, waitingBytes uint64, restart bool) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, leave, unlist := newFilling(t, func(c *cluster) { c.signers[0].config.waitingBaseBytes = waitingBytes })
 		leave(0, fullBytes)
 		for range 64 {
@@ -463,7 +508,7 @@ func (m muting) Send(to ledger.Key, lane peer.Lane, frame []byte) {
 }
 
 func TestAPledgedBlockDoesNotKeepAFullSignerFromUnlistingADeadGateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		var mute atomic.Bool
 		c, leave, unlist := newFilling(t, func(c *cluster) {
 			for _, h := range c.signers {
@@ -481,7 +526,7 @@ func TestAPledgedBlockDoesNotKeepAFullSignerFromUnlistingADeadGateway(t *testing
 }
 
 func TestSignersThatAreFullFillNoOtherNodesDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, leave, unlist := newFilling(t, func(*cluster) {})
 		leave(0, lowBytes)
 		leave(1, lowBytes)
@@ -520,12 +565,13 @@ func TestRaisingTheLargestBlockMakesNoSignerFull(t *testing.T) {
 }
 
 func TestAFullSignerSpendsNoReserveOnAChangeWhoseGatewaysAreNotRunning(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, leave, unlist := newFilling(t, func(*cluster) {})
 		leave(0, fullBytes)
 		time.Sleep(10 * time.Second)
 		stopped, onlyDead := c.signers[0].Chain().Tip().Height, c.genesis.Settings
 		onlyDead.Gateways = onlyDead.Gateways[1:]
+		onlyDead = withNoKeepers(onlyDead)
 		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, nil, &onlyDead)))
 		c.never("it stores a block", 10*time.Second, func() bool { return c.signers[0].Chain().Tip().Height > stopped })
 		unlist()
@@ -533,8 +579,8 @@ func TestAFullSignerSpendsNoReserveOnAChangeWhoseGatewaysAreNotRunning(t *testin
 }
 
 func TestAChangeThatWaitsHasFullSignersFillNoOtherNodesDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, leave, unlist := newFilling(t, func(*cluster) {})
+	oldAndNew(t, func(t *testing.T) {
+		c, leave, unlist := newFilling(t, func(c *cluster) { c.announceSigners(c.keys.Replacing(2).Set) })
 		leave(0, lowBytes)
 		leave(1, lowBytes)
 		notRunning := c.keys.Replacing(2).Set
@@ -554,7 +600,7 @@ func TestAChangeThatEndsAStopReachesThoseWhoWereAwayWhenItWasOffered(t *testing.
 		"a signer that it needs": func(c *cluster) *host { return c.signers[1] },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			oldAndNew(t, func(t *testing.T) {
 				c, leave, _ := newFilling(t, func(*cluster) {})
 				leave(0, lowBytes)
 				leave(1, lowBytes)
@@ -562,7 +608,7 @@ func TestAChangeThatEndsAStopReachesThoseWhoWereAwayWhenItWasOffered(t *testing.
 				c.signers[3].stop()
 				away(c).stop()
 				alive := c.genesis.Settings
-				alive.Gateways = alive.Gateways[:1]
+				alive = withoutDeadKeeper(alive)
 				require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, nil, &alive)))
 				time.Sleep(time.Second)
 				away(c).start()
@@ -615,8 +661,10 @@ func (c cutFrom) Call(ctx context.Context, to ledger.Key, request []byte, maxRep
 // The other signer cannot reach the next set, and a liar vouches in its place. So every turn brings one more block with the
 // switch, and none is signed.
 func TestASwitchThatKeepsFailingLeavesAFullSignerTheRoomToChangeTheGateways(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		o, ballastBytes := newHandOverIn(t, newClusterUnder(t, ledger.FirstRuleVersion, 1, 1)), new(atomic.Uint64)
+	oldAndNew(t, func(t *testing.T) {
+		c := newClusterUnder(t, ledger.FirstRuleVersion, 1, 1)
+		c.announce(ledger.Key{0xff})
+		o, ballastBytes := newHandOverIn(t, c), new(atomic.Uint64)
 		full, other := o.signers[0], o.signers[1]
 		full.stop()
 		other.stop()
@@ -624,6 +672,7 @@ func TestASwitchThatKeepsFailingLeavesAFullSignerTheRoomToChangeTheGateways(t *t
 		other.config.Connect = func(handler peer.Handler) (peer.Network, error) {
 			return cutFrom{o.plug(other.key(), handler), o.heir.key()}, nil
 		}
+		o.excuseAnnounced()
 		startAll(full, other)
 		o.startHeir()
 		free, _ := full.Chain().DiskSpace()
@@ -655,6 +704,7 @@ func TestASwitchThatKeepsFailingLeavesAFullSignerTheRoomToChangeTheGateways(t *t
 
 		next := o.genesis.Settings
 		next.Gateways = append(slices.Clone(next.Gateways), ledger.Member{Name: "new", Key: ledger.Key{0xff}})
+		next = withNoKeepers(next)
 		require.NoError(t, o.gateway.OfferSwitch(o.keys.Approve(o.genesis.ChainID(), 1, nil, &next)))
 		o.until("the gateways have changed", func() bool {
 			o.forgeVouches(o.change)
@@ -703,7 +753,7 @@ func TestEachCauseOfGrowthIsNamedWithTheDaysThatItLeaves(t *testing.T) {
 		"an archive in a folder":    {Gateway, toFolder, false, "goes to a folder", blockBytes + archiveBytesPerTransfer},
 		"an archive that is broken": {Gateway, toFolder, true, "cannot go to the bucket", blockBytes + indexBytesPerTransfer},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		oldAndNew(t, func(t *testing.T) {
 			c, story, _ := newStoried(t)
 			story.Add(1, func(b *ledger.Block) { b.TimeMillis = story.Signed[2].TimeMillis + 1 }) // as when dates wait for real time
 			n := map[Role]*host{Signer: c.signers[0], Gateway: c.gateway}[want.role]
@@ -730,7 +780,7 @@ func TestOnlyADiskThatWillBeFullWithinAWeekIsWarnedOfOnceAnHour(t *testing.T) {
 	require.Empty(t, DiskOutlook{}.Warning())
 	require.Empty(t, DiskOutlook{Cause: "some", DaysLeft: DiskWarningDays}.Warning())
 	require.NotEmpty(t, DiskOutlook{Cause: causeUntaken, DaysLeft: 29}.Warning(), "gateways are warned of sooner")
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, story, _ := newStoried(t)
 		n, log := c.signers[0], new(strings.Builder)
 		n.config.FS, n.config.KeepBodies = smallDisk{n.config.FS}, true

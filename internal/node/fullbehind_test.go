@@ -3,7 +3,6 @@ package node
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -23,8 +22,8 @@ func newReplacement(t *testing.T) *replacement { return newReplacementIn(t, func
 func newReplacementIn(t *testing.T, prepare func(*cluster)) *replacement {
 	c, leave, _ := newFilling(t, func(c *cluster) {
 		prepare(c)
-		c.genesis.Settings.RuleVersion = ledger.Notices.Since()
-		c.genesis.Settings.SetKeepers(nil)
+		c.genesis.Settings.RuleVersion = orNewest(t, ledger.Notices.Since())
+		c.genesis.Settings = withNoKeepers(c.genesis.Settings)
 	})
 	next := c.genesis.Settings
 	next.Gateways = ledger.Members{next.Gateways[0], {Name: "new", Key: ledger.Key{0xfe}}}
@@ -39,7 +38,7 @@ func (c *cluster) leaveBehind(h *host) {
 }
 
 func TestASignerThatFilledFirstHelpsWithTheNoticeOfADeadGatewaysReplacement(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		r := newReplacement(t)
 		r.leave(0, fullBytes)
 		r.leaveBehind(r.signers[0])
@@ -51,7 +50,7 @@ func TestASignerThatFilledFirstHelpsWithTheNoticeOfADeadGatewaysReplacement(t *t
 
 // The notice's anchor names a later block, which the full signer lacks.
 func TestAFullSignerThatIsJustBehindSeesANoticeBecomeFinal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		r := newReplacement(t)
 		r.giveNotice()
 		r.leave(0, fullBytes)
@@ -64,7 +63,7 @@ func TestAFullSignerThatIsJustBehindSeesANoticeBecomeFinal(t *testing.T) {
 }
 
 func TestAFullSignerDoesNotBlameFinalityForTheAnchorsThatItIsBehind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, leave, _ := newFilling(t, func(c *cluster) { c.genesis.Base.IntervalMillis = 1000 })
 		full := c.signers[0]
 		c.awaitBlocks(3) // since a rate takes two
@@ -80,7 +79,7 @@ func TestAFullSignerDoesNotBlameFinalityForTheAnchorsThatItIsBehind(t *testing.T
 
 // No anchor landed while it filled, so the first names a block that it has no room for.
 func TestAFullSignerMayDropBlocksThatAreFinalByAnAnchorAboveItsTip(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, leave, _ := newFilling(t, func(*cluster) {})
 		full := c.signers[0]
 		c.awaitBlocks(3) // beyond the block that the producer's own anchor names
@@ -97,7 +96,7 @@ func TestAFullSignerMayDropBlocksThatAreFinalByAnAnchorAboveItsTip(t *testing.T)
 }
 
 func TestAPledgedBlockDoesNotKeepAFullSignerFromGivingANotice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		var mute atomic.Bool
 		r := newReplacementIn(t, func(c *cluster) {
 			for _, h := range c.signers {

@@ -60,7 +60,7 @@ const beforeTheWindow = uint32(ledger.HeightWindow) - 1
 
 // newClusterUnder founds the cluster on an earlier version of the rules. Under the first, its one gateway keeps history.
 func newClusterUnder(t testing.TB, ruleVersion uint32, weights ...uint64) *cluster {
-	return newClusterWith(t, under(ruleVersion), weights...)
+	return newClusterWith(t, under(orNewest(t, ruleVersion)), weights...)
 }
 
 func under(ruleVersion uint32) func(*ledger.Genesis) {

@@ -1,10 +1,8 @@
 package node
 
 import (
-	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,15 +11,14 @@ import (
 )
 
 func TestFullSignersVoteOnAChangeOfKeepersAsTheyDoOnUnlistingAGateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, leave, _ := newFilling(t, func(c *cluster) { c.genesis.Settings.RuleVersion = 2 })
+	oldAndNew(t, func(t *testing.T) {
+		c, leave, _ := newFilling(t, func(c *cluster) { c.genesis.Settings.RuleVersion = orNewest(t, 2) })
 		leave(0, fullBytes)
 		time.Sleep(30 * c.genesis.BlockInterval())
 		leave(1, lowBytes)
 		time.Sleep(10 * time.Second)
 		c.signers[3].stop()
-		next := c.genesis.Settings
-		next.SetKeepers(nil)
+		next := withNoKeepers(c.genesis.Settings)
 		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, nil, &next)))
 		c.until("the keepers have changed", func() bool { return c.gateway.Chain().Tip().NextEpochNumber() == 1 })
 	})
@@ -29,10 +26,11 @@ func TestFullSignersVoteOnAChangeOfKeepersAsTheyDoOnUnlistingAGateway(t *testing
 
 // The doctor prints what the outlook says.
 func TestASignerSaysWhichKeeperItKeepsBlocksFor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c := newClusterUnder(t, ledger.FirstRuleVersion, 1)
 		settings, signer := &c.genesis.Settings, c.signers[0]
-		settings.RuleVersion, settings.Gateways = 2, append(slices.Clone(settings.Gateways), ledger.Member{Name: "dead", Key: ledger.Key{0xff}})
+		settings.RuleVersion = orNewest(t, 2)
+		c.listDeadKeeper()
 		settings.Gateways[0].Name = "east"
 		require.NoError(t, signer.config.FS.MkdirAll("data", 0o700))
 		signer.config.FS = fillingDisk{signer.config.FS, new(atomic.Uint64)}
@@ -43,8 +41,7 @@ func TestASignerSaysWhichKeeperItKeepsBlocksFor(t *testing.T) {
 		outlook.DaysLeft = 1000
 		require.Contains(t, outlook.Warning(), `the keeper "east" has no bucket`)
 
-		next := *settings
-		next.SetKeepers(nil)
+		next := withNoKeepers(*settings)
 		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, nil, &next)))
 		c.until("it says that there are none", func() bool { return signer.DiskOutlook().Cause == causeNoneNamed })
 	})

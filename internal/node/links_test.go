@@ -87,12 +87,12 @@ func TestASwitchWaitsUntilTheNextMembersHaveTheLinksThatPaymentsNeed(t *testing.
 		},
 		"a gateway and the producers": func(o *handOver, s ledger.Settings) []*host {
 			s.Gateways = heirAs(o, Gateway)
-			approve(o, s)
+			approve(o, withNoKeepers(s))
 			return []*host{o.producer, o.standby}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			oldAndNew(t, func(t *testing.T) {
 				o := newHandOverIn(t, newClusterUnder(t, ledger.FirstRuleVersion, 1, 1))
 				beyond := prepare(o, o.genesis.Settings)
 				open := o.startBehindFirewall(beyond...)

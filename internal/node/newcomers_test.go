@@ -28,7 +28,7 @@ func forEachNewcomer(t *testing.T, play func(*admission)) {
 	for name, role := range map[string]Role{"a signer": Signer, "a gateway": Gateway} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { play(newAdmission(t, role, ledger.Notices.Since())) })
+			oldAndNew(t, func(t *testing.T) { play(newAdmission(t, role, orNewest(t, ledger.Notices.Since()))) })
 		})
 	}
 }
@@ -93,8 +93,8 @@ func TestANewcomerJoinsOnlyOnceItsNoticeIsFinalAndPaymentsGoOnMeanwhile(t *testi
 
 // The gateway serves wallets until the change is in a block, so it may know of blocks that came long after the offer.
 func TestAColdStartWaitsForAGatewayWhoseReplacementAwaitsItsNotice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a := newAdmission(t, Gateway, ledger.Notices.Since())
+	oldAndNew(t, func(t *testing.T) {
+		a := newAdmission(t, Gateway, orNewest(t, ledger.Notices.Since()))
 		a.giveNotice()
 		replaced := *a.change.Settings
 		replaced.Gateways = replaced.Gateways[1:]

@@ -197,7 +197,7 @@ func (l *sharedLog) count(words string) int {
 }
 
 func TestTheLogSaysOnceThatBlocksHaveStoppedAndOnceThatTheyFlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, story, _ := newStoried(t)
 		n, log := c.signers[0], new(sharedLog)
 		n.openScripted()

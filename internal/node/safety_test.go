@@ -193,13 +193,14 @@ func TestANodeThatCannotReadTheBaseChainWaitsEvenBesideActiveSigners(t *testing.
 func newStoried(t *testing.T) (*cluster, *chaintest.Story, *simchain.Chain) {
 	time.Sleep(time.Until(ledgertest.NewSigners(0, 1).Genesis().Tip().Time())) // a story has a date of its own
 	c := newCluster(t, 1)
-	story := chaintest.NewUnder(t, beforeNotices, c.genesis.Base, 2).Grow(2)
+	story := chaintest.NewUnder(t, orNewest(t, beforeNotices), c.genesis.Base, 2).Grow(2)
 	baseChain, err := simchain.Open(simchain.Config{Genesis: story.Genesis})
 	require.NoError(t, err)
 	c.genesis = story.Genesis
 	for _, h := range c.hosts() {
 		h.config.Genesis, h.config.Source = story.Genesis, baseChain.Source("all")
 	}
+	c.excuseAnnounced()
 	return c, story, baseChain
 }
 
@@ -217,7 +218,7 @@ func (h *host) learnOfAnchor(story *chaintest.Story) {
 }
 
 func TestANodeThatStartsBelowAnAnchorIsNotCaughtUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, story, baseChain := newStoried(t)
 		postAnchor(t, baseChain, story.Anchor(2))
 		signer := c.signers[0]
@@ -244,7 +245,7 @@ func (s searchCounter) Call(ctx context.Context, to ledger.Key, request []byte, 
 
 // Retired keys can name a new block at every moment, and the search for those would leave no calls for catching up.
 func TestANodeThatIsCatchingUpToAnAnchorLooksForNoBlockThatItsOldSignersName(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, story, baseChain := newStoried(t)
 		c.gateway.start()
 		c.until("it has accounts", func() bool { return !c.gateway.Chain().NeedsSnapshot() })
@@ -253,6 +254,9 @@ func TestANodeThatIsCatchingUpToAnAnchorLooksForNoBlockThatItsOldSignersName(t *
 		story.Switch()
 		postAnchor(t, baseChain, story.Anchor(story.Height()))
 		n, pledge := c.gateway, ledger.Statement{Kind: ledger.KindPledge, Height: 2, Hash: ledger.Hash{1, 2, 3}}
+		if story.Genesis.Settings.Has(ledger.HeightWindow) { // a pledge is then cast on a head, and promises no block
+			pledge.Kind = ledger.KindLock
+		}
 		var calls atomic.Int64
 		n.config.Connect = func(handler peer.Handler) (peer.Network, error) {
 			return searchCounter{c.plug(n.key(), handler), pledge.Hash, &calls}, nil
@@ -281,7 +285,7 @@ func TestANodeThatIsCatchingUpToAnAnchorLooksForNoBlockThatItsOldSignersName(t *
 // The signers have been replaced, and the node reaches only the retired ones. It may or may not have the heads that show it.
 func TestRetiredKeysCannotFillTheDiskOfANodeThatIsBehindWithValidBlocks(t *testing.T) {
 	for _, hasHeads := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		oldAndNew(t, func(t *testing.T) {
 			c, story, baseChain := newStoried(t)
 			n, retired := c.gateway, c.signers[0]
 			withoutAnchor, err := simchain.Open(simchain.Config{Genesis: story.Genesis})
@@ -328,7 +332,7 @@ func (h *host) takeProposed(producer *wiretap) {
 }
 
 func TestBelowAnAnchorANodeNeitherVotesNorCommitsAnotherBlock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, story, baseChain := newStoried(t)
 		signer := c.signers[0]
 		tap := signer.tap()
@@ -357,7 +361,7 @@ func TestBelowAnAnchorANodeNeitherVotesNorCommitsAnotherBlock(t *testing.T) {
 }
 
 func TestAPeersRivalTipHaltsASigner(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, rival, _ := newStoried(t)
 		signer := c.signers[0]
 		tap, producerTap := signer.tap(), c.producer.tap()
@@ -379,7 +383,7 @@ func TestAPeersRivalTipHaltsASigner(t *testing.T) {
 }
 
 func TestOldTipsAreComparedAwayFromTheRulesAndAtALimitedRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, rival, _ := newStoried(t)
 		signer := c.signers[0]
 		c.start()

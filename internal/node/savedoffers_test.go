@@ -2,7 +2,6 @@ package node
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -11,8 +10,8 @@ import (
 )
 
 func TestANodeThatHasLostItsBlocksKeepsTheChangeThatItHadSaved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a := newAdmission(t, Gateway, ledger.Notices.Since())
+	oldAndNew(t, func(t *testing.T) {
+		a := newAdmission(t, Gateway, orNewest(t, ledger.Notices.Since()))
 		a.giveNotice()
 		require.NoError(t, a.gateway.OfferSwitch(a.change))
 		time.Sleep(time.Second)

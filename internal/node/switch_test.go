@@ -18,7 +18,7 @@ import (
 )
 
 func TestASwitchIsPassedOnUntilABlockIncludesIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, story, _ := newStoried(t)
 		change := story.Renew().Blocks[3].Switch
 		signer, producer := c.signers[0], c.producer.key()
@@ -39,8 +39,9 @@ func TestASwitchIsPassedOnUntilABlockIncludesIt(t *testing.T) {
 
 // A switch may wait for ever, and anyone can offer it again. Each copy that is passed on goes to every signer.
 func TestAStrangerCannotHaveAGatewayFloodTheSignersWithASwitch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c := newClusterUnder(t, beforeNotices, 1)
+		c.announceSigners(ledgertest.NewSigners(1, 1).Set)
 		peers, change := c.gateway.openScripted(), c.keys.Approve(c.genesis.ChainID(), 1, ledgertest.NewSigners(1, 1).Set, &c.genesis.Settings)
 		for range 2 { // no block may come, so a later offer must be passed on
 			peers.sentTo = nil
@@ -145,6 +146,7 @@ func TestAPeerInTheConfigIsDialledAtItsAddressOnTheChainToo(t *testing.T) {
 }
 
 // Retired keys can approve any number of switches that follow the tip of a node that is behind.
+// Later rules refuse a switch to strangers outright, and let in those that a notice has named.
 func TestANodeThatIsBehindHoldsFewSwitchesAndAdmitsNoneOfTheirSigners(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, strangers := newClusterUnder(t, beforeNotices, 1), ledgertest.NewSigners(1, 1).Set

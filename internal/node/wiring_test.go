@@ -19,7 +19,7 @@ import (
 
 func TestEveryRoleRefusesABlockWithAForgedTransfer(t *testing.T) {
 	for _, forged := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		oldAndNew(t, func(t *testing.T) {
 			c, story, _ := newStoried(t)
 			block := story.Blocks[1]
 			if transfer := block.Transfers[0]; forged {
@@ -91,7 +91,7 @@ func TestOnlyThoseWithAStandingAreBelieved(t *testing.T) {
 }
 
 func TestANodeStopsAtRulesThatItDoesNotKnow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, story, _ := newStoried(t)
 		story.Amend(func(s *ledger.Settings) { s.RuleVersion = ledger.NewestRuleVersion + 1 })
 		n := c.signers[0]
@@ -125,7 +125,7 @@ func TestANodeWithoutAccountsHearsOnlyQueries(t *testing.T) {
 }
 
 func TestANodeThatIsBehindASwitchDialsTheNewSignersAndKeepsNoMandateOfTheOld(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		c, story, baseChain := newStoried(t)
 		story.Switch()
 		postAnchor(t, baseChain, story.Anchor(story.Height()))
