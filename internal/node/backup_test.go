@@ -304,8 +304,14 @@ func TestNoBlockIsConfirmedBeforeAQuorumHasItAndAllButAWindowOfCertificatesBesid
 			c.until("blocks have been confirmed", func() bool {
 				confirmed, saved := c.gateway.Chain().Tip(), 0
 				for _, signer := range c.signers {
-					hasBlock := confirmed.Height == 0 || signer.recent.Block(confirmed.Height, confirmed.Hash) != nil
-					if hasBlock && signer.recent.Top()+confirmed.Window() >= confirmed.Height {
+					top := signer.recent.Top()
+					hasAll := top+confirmed.Window() >= confirmed.Height
+					for height := max(min(top, confirmed.Height), 1); hasAll && height <= confirmed.Height; height++ {
+						hash, err := c.gateway.Chain().HashAt(height)
+						require.NoError(t, err)
+						hasAll = signer.recent.Block(height, hash) != nil
+					}
+					if hasAll {
 						saved++
 					}
 				}

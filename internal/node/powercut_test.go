@@ -2,8 +2,8 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,10 +40,10 @@ func TestALargeBlockIsSafeFromAPowerCutBeforeItIsLockedOn(t *testing.T) {
 		t.Skip("signs a large block")
 	}
 	const large = 17_000
-	synctest.Test(t, func(t *testing.T) {
+	oldAndNew(t, func(t *testing.T) {
 		opening, err := accounts.DevOpening(2, ledger.DevOpening{Keyed: 2, Balance: large}, nil)
 		require.NoError(t, err)
-		c := newClusterWith(t, func(g *ledger.Genesis) { g.Opening = opening }, 1)
+		c := newClusterWith(t, func(g *ledger.Genesis) { g.Opening, g.Settings.RuleVersion = opening, orNewest(t, beforeTheWindow) }, 1)
 		signer, cutter := c.signers[0], &powerCutter{disk: vfs.NewCrashableMem(), left: map[ledger.Statement]*vfs.MemFS{}}
 		require.NoError(t, votes.Create(cutter.disk, signer.config.VotesDir, signer.key()))
 		signer.config.FS = errorfs.Wrap(cutter.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -68,8 +68,12 @@ func TestALargeBlockIsSafeFromAPowerCutBeforeItIsLockedOn(t *testing.T) {
 
 		block, checked := c.gateway.Chain().Tip(), 0
 		require.EqualValues(t, large, block.Count)
+		kinds := []ledger.Kind{ledger.KindLock, ledger.KindSign}
+		if !block.Settings.Has(ledger.HeightWindow) { // which casts a pledge on the head
+			kinds = append(kinds, ledger.KindPledge)
+		}
 		for vote, disk := range cutter.left {
-			if vote.Hash != block.Hash || vote.Kind == ledger.KindPledge { // which is cast on the head
+			if vote.Hash != block.Hash || !slices.Contains(kinds, vote.Kind) {
 				continue
 			}
 			after, err := chain.Open(chain.Config{FS: disk, Dir: "data/chain", Genesis: c.genesis})
@@ -78,9 +82,9 @@ func TestALargeBlockIsSafeFromAPowerCutBeforeItIsLockedOn(t *testing.T) {
 			require.NoError(t, after.Close())
 			copies, err := recent.Open(disk, signer.config.VotesDir, after)
 			require.NoError(t, err)
-			require.NotNil(t, copies.Find(block.Hash), vote.Kind)
+			require.True(t, vote.Kind == ledger.KindPledge || copies.Find(block.Hash) != nil, vote.Kind)
 			checked++
 		}
-		require.Equal(t, 2, checked)
+		require.Len(t, kinds, checked)
 	})
 }

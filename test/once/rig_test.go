@@ -48,6 +48,7 @@ type rig struct {
 func newRig(t *testing.T, options devnet.Options) *rig {
 	t.Parallel()
 	options.RuleVersion, options.RefWindow = ledger.NewestRuleVersion, ledger.RefWindow{Blocks: windowBlocks}
+	options.MinFee, options.Reserve = 1, 1
 	network := devnettest.Start(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*devnettest.Timeout)
 	t.Cleanup(cancel)

@@ -70,9 +70,15 @@ func (w *world) loseData(victim *node) func() {
 		return nil // the copies beside their votes are gone already
 	}
 	w.counts["data lost"]++
-	w.hasLostData = true
+	window, _ := w.widest()
+	w.unsafeUpTo = w.oracle.height() + 2*window
 	w.eachOf(losers&^w.liars, (*node).loseData)
 	return func() { w.eachOf(losers, (*node).start) }
+}
+
+// holdsLastCopies reports whether, after a loss of data, one disk may still be the last to have a block that was then signed or locked on.
+func (w *world) holdsLastCopies() bool {
+	return slices.ContainsFunc(w.nodes, func(n *node) bool { return n.honest() && n.disk.tip().Height < w.unsafeUpTo })
 }
 
 func (n *node) loseData() {

@@ -221,8 +221,11 @@ func (w *world) absent() (g group) {
 // wipe loses the votes, the blocks or both. It spares a signer without which the chain would have to
 // wait for ever, unless an operator may accept the loss.
 func (w *world) wipe(n *node) func() {
-	if w.hasLostData { // its copies may be the last
+	if w.holdsLastCopies() {
 		return nil
+	}
+	if w.unsafeUpTo > 0 {
+		w.counts["wipe after a loss of data"]++
 	}
 	votes := w.dice.chance(85)
 	blocks := !votes || w.dice.chance(70)
@@ -260,7 +263,7 @@ func (w *world) restore(n *node) func() {
 		n.backup = n.disk.clone()
 	}
 	return func() {
-		if w.hasLostData {
+		if w.holdsLastCopies() {
 			return
 		}
 		present := n.disk

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
 )
 
 const quickInterval = 250 * time.Millisecond
@@ -39,6 +40,27 @@ func TestAnElectionAmongQuickBlocksComesSoonAndLeavesLittleGap(t *testing.T) {
 		}
 		require.Less(t, longest, 2*quickInterval)
 		s.blocksFlow(8)
+	}
+}
+
+// The false proposals have no blocks, and stay just ahead of the true ones.
+func TestAProducerCannotPutAnElectionOffByProposingAhead(t *testing.T) {
+	for _, ahead := range []uint64{2, 3, 5, ledger.MaxWindow, ledger.MaxWindow + 1} {
+		s := newQuickScript(t)
+		s.network.latency *= 2
+		producer, mandate, old := s.producer(), s.tip().Tenure, s.base.tip
+		s.liars |= producer.alone() // it may be convicted
+		s.reorg(0)
+		for began := s.now; s.tip().Turn.OnRung(0) != s.base.tip.turn; s.runFor(time.Millisecond) {
+			require.Nil(t, s.violation)
+			producer.step(tenure.BaseMoved{Turn: old.turn, Height: old.height, Ranking: old.ranking})
+			for _, signer := range s.signers {
+				p := &tenure.Proposal{Mandate: *mandate, Head: ledger.Head{Header: ledger.Header{Height: signer.state.Height + ahead}}}
+				p.Signature = keys{producer.key}.Sign(p.Statement())
+				signer.step(tenure.Received{From: producer.key, Message: p})
+			}
+			require.Less(t, s.now-began, 5*time.Second, "%d heights ahead", ahead)
+		}
 	}
 }
 

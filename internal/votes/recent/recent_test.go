@@ -3,6 +3,7 @@ package recent
 import (
 	"cmp"
 	"errors"
+	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -80,6 +82,82 @@ func TestBlocksStayUntilTheKeepersHaveThemAndSurviveAPowerLoss(t *testing.T) {
 	require.EqualValues(t, 130, l.Top())
 	for height := uint64(1); height <= 130; height++ {
 		require.Equal(t, height >= 64, c.isIn(l, height), "block %d", height)
+	}
+}
+
+func TestACopyThatIsTornAnywhereCostsNoEarlierOneAndNoLaterOne(t *testing.T) {
+	disk, c := vfs.NewCrashableMem(), chainOf(1)
+	l, err := Open(disk, "votes", c)
+	require.NoError(t, err)
+	c.growTo(t, l, 3)
+	names, err := disk.List(l.dir)
+	require.NoError(t, err)
+	path := disk.PathJoin(l.dir, names[0])
+	read := func() []byte {
+		file, err := disk.Open(path)
+		require.NoError(t, err)
+		defer file.Close()
+		data, err := io.ReadAll(file)
+		require.NoError(t, err)
+		return data
+	}
+	before, branch := read(), c.branchTo(4)
+	require.NoError(t, errors.Join(l.Keep(branch), l.Close()))
+	after := read()
+	require.Greater(t, len(after), len(before))
+
+	for length := len(before); length < len(after); length++ {
+		torn := disk.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, durable.WriteFile(torn, path, after[:length]))
+		l, err := Open(torn, "votes", c)
+		require.NoError(t, err)
+		require.NoError(t, l.Keep(branch))
+		l, err = Open(torn.CrashClone(vfs.CrashCloneCfg{}), "votes", c)
+		require.NoError(t, err)
+		require.True(t, c.isIn(l, 1) && c.isIn(l, 3) && l.Find(branch[0].Hash()) != nil, "torn at byte %d", length)
+	}
+}
+
+// A crampedDisk has no room until it is given some.
+type crampedDisk struct {
+	vfs.FS
+	freeBytes *atomic.Uint64
+}
+
+func (d crampedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: d.freeBytes.Load()}, nil
+}
+
+func TestACopyAheadThatFoundNoRoomFailsNoLockOnceThereIsRoom(t *testing.T) {
+	disk, c := crampedDisk{vfs.NewMem(), new(atomic.Uint64)}, chainOf(2)
+	l, err := Open(disk, "votes", c)
+	require.NoError(t, err)
+	branch := c.branchTo(1)
+	l.Begin(branch[0])
+	l.begun.Wait()
+	require.ErrorIs(t, l.Keep(branch), ErrNoRoom)
+	disk.freeBytes.Store(1 << 30)
+	require.NoError(t, l.Keep(branch))
+	require.NotNil(t, l.Find(branch[0].Hash()))
+}
+
+func TestAFailedCopyAheadFailsTheNextLock(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData} {
+		c, failing := chainOf(2), &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == kind {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})}
+		l, err := Open(errorfs.Wrap(vfs.NewMem(), failing), "votes", c)
+		require.NoError(t, err)
+		branch := c.branchTo(1)
+		failing.On()
+		l.Begin(branch[0])
+		l.begun.Wait()
+		require.Error(t, l.writes[0].wait())
+		failing.Off()
+		require.ErrorIs(t, l.Keep(branch), errorfs.ErrInjected)
 	}
 }
 
