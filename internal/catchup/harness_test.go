@@ -191,6 +191,9 @@ func (n *node) Call(ctx context.Context, to ledger.Key, call []byte, maxReplyByt
 	}
 	n.mu.Lock()
 	far := n.links[to]
+	if to == twinKeeper {
+		far = inAnotherBucket(n.links[ledger.Key{1}])
+	}
 	n.calls[to] = append(n.calls[to], r)
 	n.mu.Unlock()
 	if far == nil {

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -65,15 +66,23 @@ func TestNoLiarsMakeASignerDropWhatOneHonestKeeperLacks(t *testing.T) {
 }
 
 // naming is an amendment to rule version 2, with the first few listed gateways for keepers.
-func naming(keepers int) func(*ledger.Settings) {
+func naming(ruleVersion uint32, keepers int) func(*ledger.Settings) {
 	return func(s *ledger.Settings) {
-		s.RuleVersion = 2
+		s.RuleVersion = ruleVersion
 		s.SetKeepers(s.Gateways[:keepers].Keys())
 	}
 }
 
+// holdingWithKeepers plays the first rules that name keepers, and the newest.
+func holdingWithKeepers(t *testing.T, keepers, gateways int, height uint64, test func(*testing.T, *world)) {
+	t.Parallel()
+	for _, ruleVersion := range []uint32{ledger.NamedKeepers.Since(), ledger.NewestRuleVersion} {
+		t.Run(fmt.Sprint("version ", ruleVersion), func(t *testing.T) { holdingUnder(t, naming(ruleVersion, keepers), gateways, height, test) })
+	}
+}
+
 func TestADeadGatewayThatIsNoKeeperHoldsNobodyUp(t *testing.T) {
-	holdingUnder(t, naming(2), 3, 130, func(t *testing.T, w *world) {
+	holdingWithKeepers(t, 2, 3, 130, func(t *testing.T, w *world) {
 		n := w.signer(vfs.NewMem()).commits(130)
 		n.link(keeping(1, 127))
 		second := n.link(refuse)
@@ -87,7 +96,7 @@ func TestADeadGatewayThatIsNoKeeperHoldsNobodyUp(t *testing.T) {
 }
 
 func TestSignersKeepEverythingIfTheSettingsNameNoKeepers(t *testing.T) {
-	holdingUnder(t, naming(0), 2, 130, func(t *testing.T, w *world) {
+	holdingWithKeepers(t, 0, 2, 130, func(t *testing.T, w *world) {
 		n := w.signer(vfs.NewMem()).commits(130)
 		n.link(keeping(1, 127))
 		n.link(keeping(2, 127))
@@ -97,7 +106,7 @@ func TestSignersKeepEverythingIfTheSettingsNameNoKeepers(t *testing.T) {
 }
 
 func TestKeepersWithOneBucketBetweenThemLetASignerDropNothing(t *testing.T) {
-	holdingUnder(t, naming(2), 2, 130, func(t *testing.T, w *world) {
+	holdingWithKeepers(t, 2, 2, 130, func(t *testing.T, w *world) {
 		n := w.signer(vfs.NewMem()).commits(130)
 		n.link(keeping(1, 127))
 		second := n.link(keeping(1, 127))
@@ -113,7 +122,7 @@ func TestKeepersWithOneBucketBetweenThemLetASignerDropNothing(t *testing.T) {
 }
 
 func TestUnderTheFirstRulesOneBucketIsEnough(t *testing.T) {
-	holding(t, 2, 130, func(t *testing.T, w *world) {
+	holdingUnder(t, firstRules, 2, 130, func(t *testing.T, w *world) {
 		n := w.signer(vfs.NewMem()).commits(130)
 		n.link(keeping(1, 127))
 		n.link(keeping(1, 127))
@@ -123,7 +132,7 @@ func TestUnderTheFirstRulesOneBucketIsEnough(t *testing.T) {
 
 // Gateways restart on their shared bucket again and again, so every answer has a new name for it.
 func TestOneBucketThatIsRenamedBetweenTwoAnswersIsNotTakenForTwo(t *testing.T) {
-	holdingUnder(t, naming(2), 2, 130, func(t *testing.T, w *world) {
+	holdingWithKeepers(t, 2, 2, 130, func(t *testing.T, w *world) {
 		var name atomic.Uint32
 		renamed := func(ctx context.Context, r request) ([]byte, error) {
 			return keeping(byte(name.Add(1)), 127)(ctx, r)
@@ -139,7 +148,7 @@ func TestOneBucketThatIsRenamedBetweenTwoAnswersIsNotTakenForTwo(t *testing.T) {
 }
 
 func TestWhatAKeeperSaidBeforeItsBucketWasEmptiedCountsForNothing(t *testing.T) {
-	holdingUnder(t, naming(2), 2, 130, func(t *testing.T, w *world) {
+	holdingWithKeepers(t, 2, 2, 130, func(t *testing.T, w *world) {
 		n := w.signer(vfs.NewMem()).commits(130)
 		first, second := n.link(keeping(1, 127)), n.link(keeping(2, 0))
 		n.releases()

@@ -119,7 +119,7 @@ func TestAHalfFullDiskDropsWhatTheKeepersHaveThoughItIsNotFinal(t *testing.T) {
 		amend func(*ledger.Settings)
 		free  uint64
 		drops bool
-	}{"half full": {sparing, halfFullBytes, true}, "roomy": {sparing, roomyBytes, false}, "version 2": {naming(2), halfFullBytes, false}} {
+	}{"half full": {sparing, halfFullBytes, true}, "roomy": {sparing, roomyBytes, false}, "version 2": {naming(ledger.NamedKeepers.Since(), 2), halfFullBytes, false}} {
 		t.Run(name, func(t *testing.T) {
 			holdingUnder(t, c.amend, 2, 130, func(t *testing.T, w *world) {
 				n, _ := w.signerWithFree(c.free)

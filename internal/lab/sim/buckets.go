@@ -78,7 +78,7 @@ func (w *world) loseData(victim *node) func() {
 
 // holdsLastCopies reports whether, after a loss of data, one disk may still be the last to have a block that was then signed or locked on.
 func (w *world) holdsLastCopies() bool {
-	return slices.ContainsFunc(w.nodes, func(n *node) bool { return n.honest() && n.disk.tip().Height < w.unsafeUpTo })
+	return w.oracle.height() < w.unsafeUpTo
 }
 
 func (n *node) loseData() {
