@@ -201,3 +201,23 @@ func TestAGatewayThatKeepsNoHistoryFindsATimeAmongTheHeadsThatItHas(t *testing.T
 	require.NoError(t, err)
 	require.EqualValues(t, 160, first)
 }
+
+func TestRecentTransfersComeWithTheirProofsThoughASnapshotSkippedTheirHeads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a far bucket")
+	}
+	t.Parallel()
+	s, _, paid := skipping(t)
+	skipped, oldest := 0, len(paid)-history.RecentBlocks
+	for _, transfer := range paid[oldest-3 : oldest+5] {
+		height := as[api.Transfer](s.about(transfer, "")).Height
+		if _, err := s.blocks.Signed(height); err != nil {
+			isRecent := height+history.RecentBlocks > s.blocks.Tip().Height
+			require.Equal(t, isRecent, as[api.Result](s.send(transfer, "?proof=true")).Receipt != "", "block %d", height)
+			if isRecent {
+				skipped++
+			}
+		}
+	}
+	require.Positive(t, skipped)
+}

@@ -107,18 +107,17 @@ func (s *Store) newMemory(tip uint64) *memory {
 	return m
 }
 
-// recentFloorOf counts on below the blocks in memory, by their heads.
+// recentFloorOf counts on below the blocks in memory, by their heads. A block whose head a snapshot skipped counts as empty.
 func (s *Store) recentFloorOf(m *memory) uint64 {
 	floor, transfers := m.floor(), 0
 	for _, b := range m.blocks {
 		transfers += len(b.ids)
 	}
 	for ; floor > 0; floor-- {
-		signed, err := s.chain.Signed(floor)
-		if err != nil {
-			break
+		if signed, err := s.chain.Signed(floor); err == nil {
+			transfers += int(signed.Count)
 		}
-		if transfers += int(signed.Count); !s.keeps(m.tip-floor+1, transfers, 1) {
+		if !s.keeps(m.tip-floor+1, transfers, 1) {
 			break
 		}
 	}

@@ -206,17 +206,18 @@ func TestEveryRoleComesBackFromEveryFaultOfItsDisk(t *testing.T) {
 	})
 }
 
-// A signer that sees its disk fill may write nothing more, and so need not stop.
+// A signer that sees its disk fill waits for room, and must not stop.
 func TestEveryRoleComesBackFromADiskThatReportsNoFreeSpace(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, devnet.Options{})
 	b.underLoad(0, func() {
 		full := b.inject("full_disk warns=true nodes=signer-1,producer-1,gateway-1")
 		b.await("the producer and the gateway to stop", func() bool { return b.node("producer-1").PID == 0 && b.node("gateway-1").PID == 0 })
-		height := func() uint64 { return b.Statuses(b.ctx)["gateway-0"].Height }
-		goal := height() + 5
-		b.await("blocks to go on", func() bool { return height() >= goal })
-		require.GreaterOrEqual(t, b.heal(full).Counts["stopped_cleanly"], uint64(2))
+		height := func(name string) uint64 { return b.Statuses(b.ctx)[name].Height }
+		goal := height("gateway-0") + 5
+		b.await("blocks to go on", func() bool { return height("gateway-0") >= goal })
+		require.EqualValues(t, 2, b.heal(full).Counts["stopped_cleanly"])
+		b.await("the signer to go on", func() bool { return height("signer-1") >= goal })
 	})
 }
 
