@@ -19,7 +19,10 @@ func TestEveryReadIsTrueRefusedOrMarkedInEveryState(t *testing.T) {
 		// A token may rest on the signers' last round, so it gets an old answer from a gateway that has yet to notice.
 		tokenSuffices bool
 	}{
-		"current":         {enter: func(s *site) { s.catchUp(); s.settle().eventually(func() bool { return s.now().mark == s.world.chain.Tip().Mark }) }},
+		"current": {enter: func(s *site) {
+			s.catchUp()
+			s.settle().eventually(func() bool { return s.now().mark == s.world.chain.Tip().Mark })
+		}},
 		"just woken":      {enter: func(s *site) { s.woken.Store(true) }, tokenSuffices: true},
 		"not vouched for": {enter: func(s *site) { s.unsure.Store(true) }},
 		"in a stall":      {enter: func(s *site) { s.unsure.Store(true); s.level.Store(true) }},

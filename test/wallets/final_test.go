@@ -23,7 +23,7 @@ func (b emptyBase) Holds(context.Context, ledger.Hash) (bool, error) { return fa
 // restartedAfterFinal has a client prove a transfer final, and starts it again with its cache and another base node.
 // It returns a transfer from an earlier block.
 func restartedAfterFinal(t *testing.T, base emptyBase) (*rig, *client.Client, ledger.Transfer) {
-	r := newRig(t, devnettest.Start(t, devnet.Options{BaseInterval: time.Second}))
+	r := newRig(t, devnettest.Start(t, priced(devnet.Options{BaseInterval: time.Second})))
 	config := r.honest.Config()
 	config.SignerCache = client.SignerFile(filepath.Join(t.TempDir(), "signers"))
 	wallet := must(client.New(config)).NewWallet(ledger.DevKey(0), nil)
@@ -60,7 +60,7 @@ func TestAFewPaymentsThatAreSentAgainKeepTheirReceipts(t *testing.T) {
 		t.Skip("it starts a devnet")
 	}
 	t.Parallel()
-	r := newRig(t, devnettest.Start(t, devnet.Options{BaseInterval: time.Second}))
+	r := newRig(t, devnettest.Start(t, priced(devnet.Options{BaseInterval: time.Second})))
 	wallet := r.honest.NewWallet(ledger.DevKey(0), r.newStore())
 	payments := []client.Payment{{To: dev(1), Amount: 1, Ref: "a"}, {To: dev(1), Amount: 2, Ref: "b"}, {To: dev(1), Amount: 3, Ref: "c"}}
 	must(wallet.SendAll(r.ctx, payments, client.Options{Wait: client.Final}))

@@ -21,7 +21,7 @@ func TestAnOldPayoutThatAStrangerSendsPaysNoRowAgain(t *testing.T) {
 		t.Skip("it starts a devnet")
 	}
 	const window = 16
-	r := newRig(t, devnettest.Start(t, devnet.Options{BlockInterval: 200 * time.Millisecond, RefWindow: ledger.RefWindow{Blocks: window}}))
+	r := newRig(t, devnettest.Start(t, priced(devnet.Options{BlockInterval: 200 * time.Millisecond, RefWindow: ledger.RefWindow{Blocks: window}})))
 	wages := func(month string, count int) (payments []client.Payment) {
 		for i := range count {
 			payments = append(payments, client.Payment{Ref: fmt.Sprint(month, i), To: dev(1), Amount: 1})

@@ -50,7 +50,7 @@ func firstError[T any](stream iter.Seq2[T, error]) error {
 
 func TestARefusedReadIsNeverAnAnswer(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, devnettest.Start(t, devnet.Options{Private: true}))
+	r := newRig(t, devnettest.Start(t, priced(devnet.Options{Private: true})))
 	paid := must(r.honest.NewWallet(ledger.DevKey(1), nil).Send(r.ctx, client.Payment{To: dev(2), Amount: 5, Ref: "rent"}, client.Options{}))
 	require.True(t, paid.Paid())
 
@@ -92,7 +92,7 @@ func second[T any](_ T, err error) error { return err }
 // The gateway gives the wallet its account, and then refuses each other read, as it would if the pass had just ended.
 func TestAWalletWhoseReadsAreRefusedPaysNoRefAgain(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, devnettest.Start(t, devnet.Options{Private: true, RefWindow: ledger.RefWindow{Blocks: 2}}))
+	r := newRig(t, devnettest.Start(t, priced(devnet.Options{Private: true, RefWindow: ledger.RefWindow{Blocks: 2}})))
 	var rows []client.Payment
 	for i := range 150 {
 		rows = append(rows, client.Payment{To: dev(2), Amount: 1, Ref: fmt.Sprint("row ", i)})
@@ -140,7 +140,7 @@ func (k *countingKey) Sign(random io.Reader, message []byte, options crypto.Sign
 
 func TestAFirstPaymentTakesNoMoreRequestsOnAPrivateNetwork(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, devnettest.Start(t, devnet.Options{Private: true}))
+	r := newRig(t, devnettest.Start(t, priced(devnet.Options{Private: true})))
 	var mu sync.Mutex
 	var requests []string
 	gateway := r.watched(func(_ http.ResponseWriter, request *http.Request) bool {

@@ -36,6 +36,14 @@ type rig struct {
 	honest   *client.Client
 }
 
+// Every network charges, as real ones do. These are so low that a payment of 1 may open an account.
+const leastFee, leastReserve = 1, 1
+
+func priced(o devnet.Options) devnet.Options {
+	o.MinFee, o.Reserve = leastFee, leastReserve
+	return o
+}
+
 func newRig(t *testing.T, network *devnet.Devnet) *rig {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*devnettest.Timeout)
 	t.Cleanup(cancel)
