@@ -48,7 +48,7 @@ Each run had three busy cores, and `--bulk 100`. Apart from `credits`, only chec
 |---|---|
 | A hung folder bucket could take 256 MiB | Restored earlier, with [a fix](bugs/bug-e266838b-storage-12.md). |
 | Eight machines that pay the same refs may have rows skipped | **Not restored.** A skipped row's fee is a frozen rule, and machines that are killed begin again with different rows left, so the count is a matter of chance. It is [a known issue](../docs/known-issues/lost-data/skipped-rows-cost-fees.md). The test now has fees, and its one run here skipped none. |
-| A block was on disk at two votes, and not three | Version 4 casts a pledge on the head. The test now also runs on version 3, with all three votes. Three syncs in place of four is an exact figure, and no weaker. |
+| A block was on disk at two votes, and not three | Version 4 casts a pledge on the head. The test now also runs on version 3, with all three votes. It also failed one time in six on busy cores, under either rules: a lone signer can commit the block before its signature leaves, and the test looked only among held blocks. It now reads the block in either place. Three syncs in place of four is an exact figure, and no weaker. |
 | The blocks between a signer's last certificate and a confirmed block were not checked on a cluster | Restored. |
 | Five tests of the copies of locked blocks went with their package | Three are written again for the log: a copy that is torn at any byte, one that found no room, and one that failed. The other two have successors there. A disk that fills at the write has since been made to wait. |
 | A first payment's bytes were held to 10% only on version 1 | Restored on version 4. The 10.4% was a notice that only the network on paper never drops. Without it the growth is 5.8%. |

@@ -78,7 +78,13 @@ func TestALargeBlockIsSafeFromAPowerCutBeforeItIsLockedOn(t *testing.T) {
 			}
 			after, err := chain.Open(chain.Config{FS: disk, Dir: "data/chain", Genesis: c.genesis})
 			require.NoError(t, err)
-			require.NotNil(t, after.Held(block.Hash), vote.Kind)
+			kept := after.Held(block.Hash)
+			if after.Tip().Hash == block.Hash { // a lone signer can commit it before its signature leaves
+				kept, err = after.Block(block.Height)
+				require.NoError(t, err)
+			}
+			require.NotNil(t, kept, vote.Kind)
+			require.Len(t, kept.Transfers, large, vote.Kind)
 			require.NoError(t, after.Close())
 			copies, err := recent.Open(disk, signer.config.VotesDir, after)
 			require.NoError(t, err)
