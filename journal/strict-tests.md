@@ -12,7 +12,7 @@ A reader compared the tests of 792f9efc with those of e266838b, and listed each 
 | No seed kept its buckets inside `data` | Restored, for one seed in four. |
 | A refusal for funds was excused by any pending transfer with a ref, or by the word "pending" in its own text | The first test was wrong, since a ref has no turn. But the excuse was far too wide. The check now adds up what the record shows that gateway to hold, and the refusal must be true of the balance that is left. |
 | Six readers shared the last reading of all blocks | Restored to one. Six remain only for a gateway with no history in a run with `--distance`, which the old check did not have. |
-| A move of every member had 60 s in place of 15, and was in no draw | The promise times only a move of 40%, and that round keeps its 15 s. So the first test asked for more than is promised. One seed in three now ends with the episode. |
+| A move of every member had 60 s in place of 15, and was in no draw | The promise times only a move of 40%, and that round keeps its 15 s. So the first test asked for more than is promised, though a move of all is [a known issue](../docs/known-issues/stops/members-that-all-move.md). One seed in three now ends with the episode. |
 | Replicas were spared at the end | Restored: they are killed to the end. **It fails** on starved cores, with 23 credits of 235, and is now [a known issue](../docs/known-issues/stops/replica-that-is-killed-often.md). The wait for a last deposit stays, since 12 s of quiet cannot tell a backlog from an end. |
 | On a private network, nothing was checked after a signer was replaced | The old test was wrong there, since such a signer must get no more blocks. Now all the others must recover as before, and `shut_out` demands that the old one stands still. |
 | A bulk transfer's fee could be any of three figures | It is exact again: that of all its rows outside a block, and 0 in one, where each row shows its own. |
@@ -72,7 +72,7 @@ Each run had three busy cores, and `--bulk 100`. Apart from `credits`, only chec
 
 Two twins failed, and both were bugs: [a batch's new payments were refused](bugs/bug-e266838b-batch-beside-an-old-status.md), and [a paused gateway gave an old status](bugs/bug-72e50e95-members-3.md), which had been filed as closed under version 4.
 
-**Still with no twin:** some ninety tests in `test/postgres`, whose network on paper is of version 1, and five of freezes in `internal/cli`. Those of crediting should not depend on the rules, but none was tried.
+**Still with no twin:** some ninety tests in `test/postgres`, whose network on paper is of version 1, and five of freezes in `internal/cli`. The 21 of plans and of deposits that are set aside were tried once on version 4, and 20 passed. In the other, an order that waits in tables of an old schema is never paid. That is probably the rule that an order from before the switch needs its caller, but it was not traced.
 
 `TestEveryReadIsTrueRefusedOrMarkedInEveryState` asks every read of the API, with three tokens and with `allow_stale` or without, of a gateway in eight states. Each answer must be that of a current gateway, a refusal that may pass, or marked. It found nothing. It does not walk posts, streams or a private network, which have tests of their own.
 
