@@ -33,3 +33,21 @@ With syncs of 300 ms, some saves of a lock took 600 to 900 ms. They were waiting
 - **Left:** a write that spans two files syncs them one after the other, which is about once in 16 blocks. To sync both at once would let a power loss keep the later file alone, and recovery would have to allow for that.
 
 With both mended, none of 85 runs lost the turn, but **one missed the limit, with a p99 of 4,255 ms.** The next were 4,047 and 3,855, and the median was 3.3 s. So this drill still fails about one run in a hundred. Neither cause came with the work on speed. At a6a32654, eight runs had a median of 3,295 ms and a worst of 3,503.
+
+## Crawling disks, again
+
+A trace of each save showed two more places where a sync was lost. The p99s are of the same drill, with its limit of 4,200 ms.
+
+| Change | Runs | Median, ms | Worst, ms |
+|---|---|---|---|
+| None | 9 | 3,231 | 3,535 |
+| A write that spans two files of `votes/recent` syncs both at once | 16 | 3,071 | 3,583 |
+| A block is fetched before the votes are saved | 9 | 3,263 | 3,791 |
+| Both, and a block is committed before they are saved too | 80 | 2,943 | 3,599 |
+
+- **Our first guess was that the two files were the whole cause.** They cost one lock 590 ms, but neither change was enough alone.
+- **A power loss may now keep the later file alone.** No lock was saved on such a write, and the first write after a start gives the newest blocks again. But the log's top could then lie above a hole, so a lock now counts only on what its own process has saved. The chain's logs still sync in order, since a hole there looks like damage.
+- **Work on a block casts no vote,** so it need not wait for the journal. It still waits in a new turn, which the other parts must be shown first.
+- **Left:** the first two slow saves share no sync, since one slow save may be a stall that has ended.
+
+Eighty runs cannot rule out a miss of one in 85, but the worst of them is 600 ms under the limit, where three of the earlier 85 were over 3,850. The tests are `TestALockWhoseBranchSpansTwoFilesWaitsForOneSync` and `TestWorkOnABlockDoesNotWaitForASaveOfVotes`.
