@@ -118,6 +118,18 @@ func TestTheLongestJobsStartFirstAndTheCoresAreNotOverfilled(t *testing.T) {
 	})
 }
 
+func TestOnlyAFewJobsShareTheRealDiskAndTheOthersGoOnMeanwhile(t *testing.T) {
+	onDisk, inMemory := &job{realDisk: true, expected: cost{9, 1}}, &job{expected: cost{1, 1}}
+	var running load
+	for range mostOnDisk {
+		require.Zero(t, running.next([]*job{onDisk, inMemory}, 32))
+		running.add(onDisk, 1)
+	}
+	require.Equal(t, 1, running.next([]*job{onDisk, inMemory}, 32))
+	running.add(onDisk, -1)
+	require.Zero(t, running.next([]*job{onDisk, inMemory}, 32))
+}
+
 func TestAJobThatWantsMoreThanTheMachineHasStillRuns(t *testing.T) {
 	ran := 0
 	large := &job{realTime: true, expected: cost{wall: 1, cpu: 100}}

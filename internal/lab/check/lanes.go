@@ -20,6 +20,7 @@ import (
 var lanes = map[string]func(context.Context, *planner) ([]*job, error){
 	"quick":   quickLane,   // `make test`, which must take under ten minutes on two cores
 	"slow":    slowLane,    // all the other tests
+	"disk":    diskLane,    // the drills on real processes again, with their files on a real disk
 	"race":    raceLane,    // the short tests, and one devnet through its faults, under the race detector
 	"mutants": mutantsLane, // the planted bugs
 	"outside": outsideLane, // the interface and the promises, as an outsider checks them
@@ -40,14 +41,14 @@ var (
 
 	// In floodDrills several processes attack one gateway, which on a few threads would be overrun by their number alone.
 	floodDrills = regexp.MustCompile(`^internal/lab/drill TestEveryDrillKeepsThePromises/(abuse|overload|owed)$`)
+	// The slow lane also plays diskDrills on a real disk, and the disk lane the other realDrills.
+	diskDrills = regexp.MustCompile(`^internal/lab/drill TestEveryDrillKeepsThePromises/(power-loss|wipe|restore|corrupt)$`)
+	realDrills = regexp.MustCompile(`^internal/lab/drill TestEveryDrillKeepsThePromises(/|$)`)
 	// serverPackages start servers by other means than package devnettest.
 	serverPackages = regexp.MustCompile(`^(deploy|test/.*|internal/lab/(browser|proxy|regtest|seaweed))$`)
 )
 
-const (
-	powerLoss = "internal/lab/drill TestEveryDrillKeepsThePromises/power-loss"
-	sdk       = "sdk/typescript"
-)
+const sdk = "sdk/typescript"
 
 // inFullInQuickLane reports whether the quick lane does all that there is to do for a test.
 func (t goTest) inFullInQuickLane() bool {
@@ -79,15 +80,24 @@ func slowLane(ctx context.Context, p *planner) (jobs []*job, err error) {
 		if !t.inFullInQuickLane() {
 			jobs = append(jobs, p.inFull(t))
 		}
-		if t.String() == powerLoss && p.folders.inMemory {
-			onDisk := p.inFull(t)
-			onDisk.name, onDisk.realDisk = onDisk.name+" on a real disk", true
-			jobs = append(jobs, onDisk)
+		if diskDrills.MatchString(t.String()) && p.folders.inMemory {
+			jobs = append(jobs, p.onDisk(t))
 		}
 	}
 	err = errors.Join(err, p.make(ctx, "sdk"))
 	typeScript, typeScriptErr := slowTypeScript(ctx)
 	return append(jobs, typeScript...), errors.Join(err, typeScriptErr, buildServers(ctx))
+}
+
+// diskLane has no jobs where the other lanes use a real disk already.
+func diskLane(ctx context.Context, p *planner) (jobs []*job, err error) {
+	tests, err := p.tests(ctx, func(pkg *goPackage) bool { return pkg.folder() == "internal/lab/drill" })
+	for _, t := range tests {
+		if realDrills.MatchString(t.String()) && !diskDrills.MatchString(t.String()) && p.folders.inMemory {
+			jobs = append(jobs, p.onDisk(t))
+		}
+	}
+	return jobs, errors.Join(err, buildServers(ctx))
 }
 
 // slowTypeScript has a job for each file of tests that `npm run test:short` leaves out.
@@ -224,6 +234,12 @@ func (p *planner) inFull(t goTest) *job {
 	j := t.job(false, "QUILLWAY_TEST_PROGRAM="+p.quillway)
 	j.realTime = t.startsDevnet || serverPackages.MatchString(t.pkg.folder())
 	j.allThreads = floodDrills.MatchString(t.String())
+	return j
+}
+
+func (p *planner) onDisk(t goTest) *job {
+	j := p.inFull(t)
+	j.name, j.realDisk = j.name+" on a real disk", true
 	return j
 }
 

@@ -15,6 +15,8 @@ const (
 	realTimeShare = 0.35
 	// leastRealTimeCores bounds how many networks run at once, however idle they are.
 	leastRealTimeCores = 0.3
+	// mostOnDisk bounds the networks that share the real disk. Dozens stall each other's syncs for seconds.
+	mostOnDisk = 5
 )
 
 // cores is how many a job is expected to keep busy.
@@ -29,11 +31,15 @@ func (j *job) cores() float64 {
 // A load is the cores that running jobs need.
 type load struct {
 	jobs, realTimeJobs int
+	onDisk             int
 	all, realTime      float64
 }
 
 func (l *load) add(j *job, sign int) {
 	l.jobs, l.all = l.jobs+sign, l.all+float64(sign)*j.cores()
+	if j.realDisk {
+		l.onDisk += sign
+	}
 	if j.realTime {
 		l.realTimeJobs, l.realTime = l.realTimeJobs+sign, l.realTime+float64(sign)*j.cores()
 	}
@@ -44,6 +50,9 @@ func (l *load) add(j *job, sign int) {
 func (l *load) next(waiting []*job, cores float64) int {
 	realTimeIsFull := false
 	for i, j := range waiting {
+		if j.realDisk && l.onDisk == mostOnDisk {
+			continue
+		}
 		if j.realTime && l.realTimeJobs > 0 && (realTimeIsFull || l.realTime+j.cores() > cores*realTimeShare) {
 			realTimeIsFull = true
 			continue
