@@ -100,6 +100,7 @@ func TestAReorgsWinnerLiesInVainThoughTheLastWinnerWasPassedOver(t *testing.T) {
 func TestTakesRaceTheirDeadlinesAmongBlocksInFlight(t *testing.T) {
 	playAhead(t, &Drill{Name: "pockets-ahead", Tune: func(c *Config) { c.Network.Money = true }, Script: func(r *Run) {
 		m := newRemitter(r)
+		m.race(func() {})                                                       // in which even the early bids are close
 		m.leadBlocks = uint64(10 * time.Second / r.Net.Genesis.BlockInterval()) // a few quick blocks pass in the round trips of one bid
 		m.race(func() {})
 		m.proveEachWon()

@@ -12,15 +12,15 @@ import (
 )
 
 func TestInSimulatedTimeAProducerThatIsStoppedHandsOnWithNoGap(t *testing.T) {
-	stopInTurn(t, time.Minute, Targets{Gap: 300 * time.Millisecond, P99: time.Second})
+	stopInTurn(t, time.Minute)
 }
 
-// A stop and an election may follow each other closely, each with its own gap.
 func TestInSimulatedTimeStopsAmidElectionsKeepTheWaitUnderASecond(t *testing.T) {
-	stopInTurn(t, 4*time.Second, Targets{})
+	stopInTurn(t, 4*time.Second)
 }
 
-func stopInTurn(t *testing.T, baseInterval time.Duration, targets Targets) {
+func stopInTurn(t *testing.T, baseInterval time.Duration) {
+	targets := Targets{Gap: 300 * time.Millisecond, P99: time.Second}
 	d := &Drill{Name: "leaving", MinSigners: 7, Script: func(r *Run) {
 		for round := range 3 {
 			r.Scene(fmt.Sprint("the acting producer, ", round+1), targets, func() {

@@ -15,13 +15,15 @@ import (
 type siege struct {
 	signers, rate, linkMbit, producerMbit int
 	faults                                []string
+	plainTransfers                        bool // in place of those with refs, which are 15% longer
 }
 
 // A toll is what a siege cost.
 type toll struct {
 	blocks, handOffs uint64
 	longestGap       time.Duration
-	replyBytes       float64 // that the first producer queued while its turn lasted
+	oldestTip        time.Duration // about the longest that a payment waited
+	replyBytes       float64       // that the first producer queued while its turn lasted
 }
 
 const (
@@ -47,6 +49,7 @@ func (s siege) play(t *testing.T) (paid toll) {
 			queued := r.counter(r.node(producer).URL, `quillway_peer_sent_bytes_total{lane="calls"}`)
 			now := r.Net.Statuses(r.ctx, producer)[producer]
 			paid.blocks, paid.handOffs = now.Height-before.Height, uint64(now.Turn.Attempt-before.Turn.Attempt)
+			paid.oldestTip = max(paid.oldestTip, time.Since(now.SealedAt))
 			if paid.handOffs == 0 {
 				paid.replyBytes = queued
 			}
@@ -57,22 +60,24 @@ func (s siege) play(t *testing.T) (paid toll) {
 	}
 	config := simulated(t, d, 1)
 	config.Load.Traffic.Rate, config.Network.LinkMbit, config.Network.ProducerMbit = s.rate, s.linkMbit, s.producerMbit
-	config.Load.PlainTransfers = true      // the links are sized for those, and a ref adds 15%
+	config.Load.PlainTransfers = s.plainTransfers
 	defer os.RemoveAll(config.Network.Dir) // which a failure would keep
 	_, err := d.Run(ctx, config)
 	require.Error(t, ctx.Err(), "the drill ended before the siege did: %v", err)
 	return paid
 }
 
-// Heavy signers need about 4 Mbit/s here, and have half as much again, as operators are told to provide.
+// Heavy signers need about 4 Mbit/s here, or 4.6 with refs. They have half as much again, as operators are told to provide.
 func TestLiarsWhoFetchFromHeavySignersDoNotHoldBlocksUp(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs a whole network")
+	for name, s := range map[string]siege{"plain": {linkMbit: 6, plainTransfers: true}, "refs": {linkMbit: 7}} {
+		s.signers, s.rate, s.producerMbit, s.faults = 14, 1000, 250, []string{lightestMute + " tactic=leech"}
+		t.Run(name, func(t *testing.T) {
+			devnettest.Simulate(t, func(t *testing.T) {
+				paid := s.play(t)
+				require.True(t, paid.handOffs == 0 && paid.longestGap < relaysMute.P99, "fetching held blocks up: %+v", paid)
+			})
+		})
 	}
-	devnettest.Simulate(t, func(t *testing.T) {
-		paid := siege{signers: 14, rate: 1000, linkMbit: 6, producerMbit: 250, faults: []string{lightestMute + " tactic=leech"}}.play(t)
-		require.True(t, paid.handOffs == 0 && paid.longestGap < relaysMute.P99, "fetching held blocks up: %+v", paid)
-	})
 }
 
 // The liars are mute, so a quorum needs a signer whose disk is slow, and blocks stay unsigned for over a second.

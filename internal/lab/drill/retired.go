@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/tallyport/quillway/client"
@@ -48,6 +49,12 @@ func retiredKeys(r *Run) {
 	r.Scene("the retired keys forge final receipts", Unnoticed, func() {
 		history := r.forge(founders, switched-1, switched+1)
 		heights, before := []uint64{switched - 1, switched, switched + 1}, r.Status().Base.Height
+		informed := func(c *client.Config) { c.Verifier = payer.client.Verifier() }
+		for _, height := range heights { // at once, since every client refuses a balance that is 30 s old
+			s := r.swindle(history, height, 0)
+			r.Prove(r.believes(r.clientOf(s.gateway, nil), readBalance), "the forged balance of block %d fools nobody", height)
+			r.Require(!r.believes(r.clientOf(s.gateway, informed), readBalance), "a client that saw the keys retire believed a balance, forged in block %d", height)
+		}
 		for _, height := range heights {
 			r.mine() // so that the producers' anchors leave it an open place
 			r.anchor(history, height)
@@ -57,8 +64,9 @@ func retiredKeys(r *Run) {
 		}
 		for _, height := range heights {
 			s := r.swindle(history, height, before)
-			r.Prove(len(r.believed(r.clientOf(s.gateway, nil), s, client.Final)) == 3, "the forgery of block %d fools nobody", height)
-			believed := r.believed(r.clientOf(s.gateway, func(c *client.Config) { c.Verifier = payer.client.Verifier() }), s, client.Final)
+			fooled := r.believed(r.clientOf(s.gateway, nil), s, client.Final)
+			r.Prove(slices.Contains(fooled, aReceipt) && slices.Contains(fooled, anIncomingPayment), "of the forgery of block %d, a new client believed only %v", height, fooled)
+			believed := r.believed(r.clientOf(s.gateway, informed), s, client.Final)
 			r.Require(len(believed) == 0, "a client that saw the keys retire believed %v, forged in block %d", believed, height)
 			r.requireVerdict(s.Receipt, "proven", "retired keys")
 			r.requireVerdict(s.Receipt, map[bool]string{true: "invalid", false: "retired"}[height > switched], "", "--signers", list)
@@ -107,36 +115,46 @@ func (r *Run) clientOf(gateway string, edit func(*client.Config)) *client.Client
 	return c
 }
 
-// believed lists what a client takes from a swindle's gateway. A client would go on asking until its deadline, so
-// each call is ended once the client has reported the gateway's answer as bad.
+const aReceipt, anIncomingPayment, aBalance = "a receipt", "an incoming payment", "a balance"
+
+// believed lists what a client takes from a swindle's gateway.
 func (r *Run) believed(c *client.Client, s swindle, goal client.Status) (believed []string) {
 	try := func(what string, call func(context.Context, *client.Client) error) {
-		ctx, cancel := context.WithTimeout(r.ctx, waitTimeout)
-		defer cancel()
-		config := c.Config()
-		config.Verifier, config.OnError = c.Verifier(), func(string, error) { cancel() }
-		watched, err := client.New(config)
-		r.Must(err)
-		if err := call(ctx, watched); err == nil {
+		if r.believes(c, call) {
 			believed = append(believed, what)
 		}
-		r.Prove(!errors.Is(ctx.Err(), context.DeadlineExceeded), "the client gave no verdict on %s", what)
 	}
-	try("a receipt", func(ctx context.Context, c *client.Client) error {
+	try(aReceipt, func(ctx context.Context, c *client.Client) error {
 		_, err := c.Receipt(ctx, s.id, goal)
 		return err
 	})
-	try("an incoming payment", func(ctx context.Context, c *client.Client) (err error) {
+	try(anIncomingPayment, func(ctx context.Context, c *client.Client) (err error) {
 		for _, err = range c.Incoming(ctx, forger.Shop, client.Cursor{Height: s.Header.Height, ChainID: c.Genesis().ChainID()}, goal) {
 			break
 		}
 		return err
 	})
-	try("a balance", func(ctx context.Context, c *client.Client) error {
-		_, err := c.Account(ctx, forger.Shop)
-		return err
-	})
+	try(aBalance, readBalance)
 	return believed
+}
+
+func readBalance(ctx context.Context, c *client.Client) error {
+	_, err := c.Account(ctx, forger.Shop)
+	return err
+}
+
+// believes reports whether a call succeeds. A client would go on asking until its deadline, so the call is ended once the client
+// has reported the gateway's answer as bad.
+func (r *Run) believes(c *client.Client, call func(context.Context, *client.Client) error) bool {
+	ctx, cancel := context.WithTimeout(r.ctx, waitTimeout)
+	defer cancel()
+	config := c.Config()
+	config.Verifier, config.OnError = c.Verifier(), func(string, error) { cancel() }
+	watched, err := client.New(config)
+	r.Must(err)
+	err = call(ctx, watched)
+	r.Prove(!errors.Is(ctx.Err(), context.DeadlineExceeded), "the client gave no verdict: %v", err)
+	return err == nil
 }
 
 // requireVerdict runs `quillway verify`, whose output must also have some words.

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -193,10 +194,16 @@ func awaitFinality(r *Run) {
 }
 
 // awaitHistories is for real time, where a busy machine can keep a gateway that began from a snapshot fetching older
-// blocks until the audit. It rightly raises an alarm meanwhile. In simulated time it must have finished by then.
+// blocks until the audit. It rightly raises an alarm meanwhile. No other gateway is waited for, and in simulated time none is.
 func awaitHistories(r *Run) {
-	for _, gateway := range r.Net.Manifest().Gateways {
-		r.Await(gateway+" to have fetched its history", func() bool { return r.clearOf(gateway, alarm.HistoryGap) })
+	for _, name := range r.named("gateway") {
+		log, err := os.ReadFile(devnet.LogFile(r.Net.Dir, name))
+		r.Must(err)
+		if bytes.Contains(log, []byte("installed a snapshot")) {
+			began := time.Now()
+			r.Await(name+" to have fetched its history", func() bool { return r.clearOf(r.node(name).URL, alarm.HistoryGap) })
+			r.Time(name+"_history_whole", time.Since(began), 0)
+		}
 	}
 }
 

@@ -179,11 +179,31 @@ func TestAfterAMinuteAtPeakWalletsThatCheckTheirStoresArePaidInTimeToo(t *testin
 		t.Skip("plays a minute at peak")
 	}
 	d := minuteAtPeak(true)
-	devnettest.Simulate(t, func(t *testing.T) {
-		config := simulated(t, d, 1)
-		config.Network.RuleVersion = ledger.RefTransfers.Since() - 1
-		require.Empty(t, keepsThePromises(t, d, config).Missed)
-	})
+	for name, version := range map[string]uint32{"before-refs": ledger.RefTransfers.Since() - 1, "newest": ledger.NewestRuleVersion} {
+		t.Run(name, func(t *testing.T) {
+			devnettest.Simulate(t, func(t *testing.T) {
+				config := simulated(t, d, 1)
+				config.Network.RuleVersion = version
+				require.Empty(t, keepsThePromises(t, d, config).Missed)
+			})
+		})
+	}
+}
+
+// Before marks, a gateway in a stall gives any block to a new client, and one that is cut off gives it for a token.
+func TestInSimulatedTimeGatewaysServeThePastUnderTheRulesBeforeMarks(t *testing.T) {
+	for _, d := range All() {
+		if d.Name != "long-outage" && d.Name != "cut-off" {
+			continue
+		}
+		t.Run(d.Name, func(t *testing.T) {
+			devnettest.Simulate(t, func(t *testing.T) {
+				config := simulated(t, d, 1)
+				config.Network.RuleVersion = ledger.SignedStatus.Since() - 1
+				require.Empty(t, keepsThePromises(t, d, config).Missed)
+			})
+		})
+	}
 }
 
 // Gateways are promised more than these links carry, and what is owed is paid in order.

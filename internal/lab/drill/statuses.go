@@ -18,7 +18,7 @@ func init() {
 		Script: statuses, Weights: quarters, MinSigners: 4,
 		Tune: func(config *Config) {
 			config.Network.RuleVersion, config.Network.Gateways, config.Network.BaseInterval = ledger.NewestRuleVersion, 4, 4*time.Second
-			config.Load.Traffic.Rate, config.Window = 100, 10*time.Second
+			config.Load.Traffic.Rate, config.Window = 200, 10*time.Second
 		},
 	})
 }
@@ -47,9 +47,13 @@ func statuses(r *Run) {
 	}
 
 	scene("no fault", Unnoticed, func() {})
+	tactics := []string{"pause", "strand", "refuse"}
+	for _, tactic := range tactics {
+		scene("a gateway's base node fails: "+tactic, Unnoticed, func() { outlast(r.Inject("lose_base nodes=%s tactic=%s", gateway, tactic)) })
+	}
 	scene("three gateways' base nodes fail, each in its own way", Unnoticed, func() {
 		var faults []fault.Report
-		for i, tactic := range []string{"pause", "strand", "refuse"} {
+		for i, tactic := range tactics {
 			faults = append(faults, r.Inject("lose_base nodes=%s tactic=%s", r.named("gateway")[i], tactic))
 		}
 		outlast(faults...)
@@ -92,7 +96,7 @@ type statusPoll struct {
 }
 
 func pollStatuses(r *Run) *statusPoll {
-	const every = 50 * time.Millisecond
+	const every = 20 * time.Millisecond
 	ctx, cancel := context.WithCancel(r.ctx)
 	var polling sync.WaitGroup
 	p := &statusPoll{stop: func() { cancel(); polling.Wait() }}

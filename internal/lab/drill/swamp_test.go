@@ -48,3 +48,13 @@ func TestAProducersJunkDoesNotOutlastItsTurn(t *testing.T) {
 		require.Empty(t, keepsThePromises(t, d, config).Missed)
 	})
 }
+
+// Large sockets still carry junk into the next turn, which package peer shows as an open bug. That may cost only time.
+func TestJunkInLargeSocketsBreaksNoOtherPromise(t *testing.T) {
+	d := swampedSigners()
+	devnettest.Simulate(t, func(t *testing.T) {
+		config := simulated(t, d, 1)
+		defer os.RemoveAll(config.Network.Dir) // which a failure would keep
+		keepsThePromises(t, d, config)
+	})
+}

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/rig"
+	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -29,7 +31,8 @@ func upgrade(r *Run) {
 
 	r.Scene("all but one signer upgrade", HandOff, func() {
 		r.requireNotSubmitted(files, "until 70% does")
-		r.upgradeInTurn(signers[:len(signers)-1]...)
+		r.upgradeOne(signers[0]) // with no migration, since it is to go back
+		r.upgradeInTurn(signers[1 : len(signers)-1]...)
 		r.requireNotSubmitted(files, "no standing producer")
 	})
 	r.Scene("one goes back, and is upgraded again", Unnoticed, func() {
@@ -62,11 +65,21 @@ func upgrade(r *Run) {
 	})
 }
 
+// upgradeInTurn has each node migrate its data too.
 func (r *Run) upgradeInTurn(names ...string) {
 	for _, name := range names {
-		r.Inject("upgrade nodes=%s", name)
-		r.Await(name+" to be back at the tip", r.atTip(r.Status().Height+1))
+		r.Must(rig.AddMigration(devnet.RigFolder(r.Net.Dir, name)))
+		r.upgradeOne(name)
+		config, err := service.LoadConfig(r.node(name).ConfigFile())
+		r.Must(err)
+		_, err = os.Stat(filepath.Join(config.Data, rig.MigratedFile))
+		r.Require(err == nil, "%s did not migrate its data: %v", name, err)
 	}
+}
+
+func (r *Run) upgradeOne(name string) {
+	r.Inject("upgrade nodes=%s", name)
+	r.Await(name+" to be back at the tip", r.atTip(r.Status().Height+1))
 }
 
 func (r *Run) requireNotSubmitted(files []string, reason string) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
 	"github.com/tallyport/quillway/internal/lab/liar"
+	"github.com/tallyport/quillway/internal/tenure"
 )
 
 // Steady also settles for a hand-off, so no drill would notice a network that passed every winner over.
@@ -30,6 +31,43 @@ func TestEveryHonestWinnerLeadsSoonThoughAHandOffCameBefore(t *testing.T) {
 	devnettest.Simulate(t, func(t *testing.T) {
 		require.Empty(t, keepsThePromises(t, d, simulated(t, d, 1)).Missed)
 	})
+}
+
+// With a window a winner may decline, and scenes then mine another block. Here none may, but for the one rest of a producer that has
+// lost its tenure.
+func TestEveryWinnerLeadsAmongQuickBlocksUnlessItRestsAfterALostTenure(t *testing.T) {
+	playAhead(t, &Drill{Name: "quick-winners", Script: func(r *Run) {
+		halt, resting := r.Steady(), ""
+		requireNoDecliner := func() {
+			for name, producer := range r.Net.Statuses(r.ctx, r.named("producer")...) {
+				r.Require(!producer.Declines || name == resting, "%s declines", name)
+			}
+		}
+		elect := func() {
+			before, began := r.Status().Base.Height, time.Now()
+			r.mine()
+			r.Await("a block from the winner", func() bool {
+				requireNoDecliner()
+				return r.Status().Base.Height > before && r.winnerHasBlock()
+			})
+			r.Time("winner_leads", time.Since(began), r.Net.Genesis.Tip().Slack())
+			r.AwaitBlocks(handOffSettlesIn)
+		}
+		for range 4 {
+			elect()
+		}
+		lie := r.Heal(r.ousted(r.Inject("hold_up tactic=%s", liar.Throttle)))
+		resting = lie.Victims[0]
+		r.Prove(r.Net.Statuses(r.ctx)[resting].Declines, "the producer that lost its tenure does not decline")
+		for rested := time.Now().Add(2 * tenure.DefaultTiming.Under(r.Net.Genesis.Tip()).Memory); time.Now().Before(rested); r.Sleep(1) {
+			requireNoDecliner()
+		}
+		resting = ""
+		for range 4 {
+			elect()
+		}
+		r.Heal(halt)
+	}})
 }
 
 // On a busy machine any producer may decline, and for longer than a script waits.

@@ -4,6 +4,7 @@ package devnettest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -156,25 +158,55 @@ func Simulate(t *testing.T, test func(*testing.T)) {
 	require.NoError(t, command.Wait())
 }
 
+const beatsPerSecond = 20
+
 var simulatedBeats atomic.Int64
 
 // countBeats counts often, since a whole second of a flood can take minutes of a busy machine.
 func countBeats(ctx context.Context) {
-	for wait.For(ctx, 50*time.Millisecond) {
+	for wait.For(ctx, time.Second/beatsPerSecond) {
 		simulatedBeats.Add(1)
 	}
 }
 
-// watchClock ends the process, with every goroutine's stack, if simulated time stops.
+// watchClock ends the process, with every goroutine's stack, if simulated time stops or crawls.
 func watchClock() (stop func()) {
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
-		for seen := int64(-1); wait.For(ctx, Timeout); seen = simulatedBeats.Load() {
-			if simulatedBeats.Load() == seen {
+		var watch clockWatch
+		for wait.For(ctx, Timeout) {
+			if err := watch.look(simulatedBeats.Load(), processorTime()); err != nil {
 				debug.SetTraceback("all")
-				panic("simulated time has stopped: look for a goroutine that spins, uses a real socket, or waits for a mutex whose holder is waiting")
+				panic(err)
 			}
 		}
 	}()
 	return stop
+}
+
+// A clockWatch wants a beat between any two looks, and a whole second for each Timeout of the process's own work. So a busy
+// machine excuses a slow second, and a node that spins does not.
+type clockWatch struct {
+	hasLooked     bool
+	beats, second int64
+	worked        time.Duration // when that second was first seen
+}
+
+func (w *clockWatch) look(beats int64, worked time.Duration) error {
+	switch {
+	case w.hasLooked && beats == w.beats:
+		return errors.New("simulated time has stopped: look for a goroutine that spins, uses a real socket, or waits for a mutex whose holder is waiting")
+	case !w.hasLooked || beats/beatsPerSecond > w.second:
+		w.second, w.worked = beats/beatsPerSecond, worked
+	case worked-w.worked >= Timeout:
+		return fmt.Errorf("a simulated second has taken %v of a core: look for a goroutine that hardly ever sleeps", worked-w.worked)
+	}
+	w.hasLooked, w.beats = true, beats
+	return nil
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
