@@ -54,6 +54,7 @@ func (p *leasePayer) setAside(payment client.Payment, failure error) {
 	p.account.failedAt[payment.Ref] = time.Now()
 	p.account.mu.Unlock()
 	p.window.noteDecided(payment.Ref)
+	p.signed.remove(payment.Ref, false)
 	p.aside.add(payment, failure)
 	p.account.report(failure)
 }

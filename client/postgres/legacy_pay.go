@@ -25,8 +25,8 @@ var errStalled = errors.New("no order has been decided for 30 s")
 // payUnderLease pays for one term. It returns errSwitched once the network has been seen under rule version 4.
 func (a *Account) payUnderLease(ctx context.Context, newWallet func(client.Store) *client.Wallet) error {
 	return a.withLease(ctx, func(s *lease) error {
-		p := &leasePayer{lease: s, window: newWindow()}
-		s.onSaved, p.wallet = p.window.noteSaved, newWallet(s)
+		p := &leasePayer{lease: s, window: newWindow(), signed: signedOrders{open: map[string]bool{}}}
+		s.onSaved, p.wallet = p.noteSaved, newWallet(s)
 		return p.run()
 	})
 }
@@ -40,6 +40,14 @@ type leasePayer struct {
 	open   atomic.Int64 // orders that it has read, and not decided
 	moved  atomic.Bool  // some have been decided since endIfStalled last looked
 	aside  asideOrders
+	signed signedOrders
+}
+
+func (p *leasePayer) noteSaved(records []client.Record, signing time.Duration) {
+	p.window.noteSaved(records, signing)
+	for _, r := range records {
+		p.signed.add(r.Ref, true)
+	}
 }
 
 func (p *leasePayer) run() error {
@@ -110,6 +118,9 @@ func (p *leasePayer) start(payments []client.Payment) error {
 	if err != nil {
 		return err
 	}
+	for _, payment := range signed {
+		p.signed.add(payment.Ref, false)
+	}
 	var parts sync.WaitGroup
 	if signed != nil {
 		parts.Go(func() { p.pay(signed) })
@@ -128,6 +139,7 @@ func (p *leasePayer) start(payments []client.Payment) error {
 
 // pay halves a batch that the wallet refuses or cannot sign, until it has found the orders that are at fault.
 func (p *leasePayer) pay(payments []client.Payment) {
+	refusalCounts := p.signed.watch()
 	outcomes, err := p.wallet.SendAll(p.ctx, payments, client.Options{})
 	if len(payments) == 1 && errors.Is(err, client.ErrBelowReserve) {
 		if err = p.awaitOpeners(Order{Ref: payments[0].Ref}); err == nil {
@@ -142,6 +154,10 @@ func (p *leasePayer) pay(payments []client.Payment) {
 		halves.Go(func() { p.pay(payments[:len(payments)/2]) })
 		p.pay(payments[len(payments)/2:])
 		halves.Wait()
+	case isRefused && !refusalCounts():
+		if p.signed.await(p.ctx, payments[0]) {
+			p.pay(payments)
+		}
 	case isRefused:
 		p.decide(payments, []client.Outcome{{Status: client.Rejected, Reason: err.Error()}})
 	case err != nil:
@@ -175,6 +191,9 @@ func (p *leasePayer) decide(payments []client.Payment, outcomes []client.Outcome
 	const sql = "SELECT quillway_decide($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)"
 	if p.write(0, 1, sql, asBytes(refs), statuses, asBytes(reasons), ids, heights) == nil && undecided != nil {
 		p.end(cmp.Or(p.wallet.CheckStore(p.ctx), undecided))
+	}
+	for i, o := range outcomes {
+		p.signed.remove(refs[i], o.Paid())
 	}
 	p.moved.Store(true)
 	p.open.Add(-int64(count))

@@ -4,15 +4,15 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/client/postgres"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -36,28 +36,47 @@ func TestNoStoreIsReconciledWhileAnOrderThatWasSignedAgainMayBePaid(t *testing.T
 	})
 }
 
-func TestNoOrderIsRejectedForWantOfFundsWhileItsLostTransferCanWin(t *testing.T) {
-	if needsServer(t); knownbug.Expect(t, "a paid order was told as rejected") {
-		return
-	}
-	inBothLanguages(t, func(p *paper, language string) {
-		const most = clienttest.Opening / 10 * 6
-		gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-			if request.Method == http.MethodPost {
-				w.WriteHeader(http.StatusServiceUnavailable)
-			} else {
-				p.ServeHTTP(w, request)
-			}
-		}))
-		p.Cleanup(gateway.Close)
-		w := p.startTwin(language, "GATEWAYS="+gateway.URL)
-		w.orders <- fmt.Sprintln("new", most)
-		p.await("SELECT count(*) = 1 FROM quillway_transfers")
-		w.orders <- fmt.Sprintln("lost", most)
-		told := w.answer()
+// most is over half of the payer's funds.
+const most = clienttest.Opening / 10 * 6
 
-		p.Seal(ledger.Payment{To: dev(shop), Amount: most, Memo: []byte("lost")}.Sign(p.Genesis.ChainID(), ledger.DevKey(payer)))
+// contestFunds orders most of the funds twice, while no transfer gets through. The first order is signed, and the wallet refuses the second.
+func (p *paper) contestFunds(language string) (w *twin, letThrough func()) {
+	var isOpen atomic.Bool
+	w = p.startTwinAt(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost && !isOpen.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			p.ServeHTTP(w, request)
+		}
+	}), language)
+	w.orders <- fmt.Sprintln("first", most)
+	p.await("SELECT count(*) = 1 FROM quillway_transfers")
+	w.orders <- fmt.Sprintln("second", most)
+	p.await("SELECT count(*) = 2 FROM quillway_orders")
+	select {
+	case told := <-w.answers:
+		require.NotContains(p, told, "rejected", "a lost transfer could still pay it")
+	case <-time.After(time.Second): // in which a replica would reject it
+	}
+	return w, func() { isOpen.Store(true) }
+}
+
+func TestNoOrderIsRejectedForWantOfFundsWhileItsLostTransferCanWin(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		w, letThrough := p.contestFunds(language)
+		p.Seal(ledger.Payment{To: dev(shop), Amount: most, Memo: []byte("second")}.Sign(p.Genesis.ChainID(), ledger.DevKey(payer)))
+		letThrough()
+		w.awaitLog("econcile")
 		require.EqualValues(p, most, p.received())
-		require.NotEqual(p, "lost rejected", told, "a paid order was told as rejected")
+		require.Equal(p, "pending", must(p.text("SELECT status FROM quillway_orders WHERE ref = 'second'")), "a paid order was rejected")
+	})
+}
+
+func TestAnOrderIsRejectedForWantOfFundsOnceNoLostTransferCanWin(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		_, letThrough := p.contestFunds(language)
+		letThrough()
+		p.await("SELECT array_agg(status ORDER BY ref) = '{confirmed,rejected}' FROM quillway_orders")
+		require.EqualValues(p, most, p.received())
 	})
 }

@@ -17,6 +17,7 @@ import { MAX_OPEN_ORDERS } from "../openorders.js";
 import { RETRY_ASIDE_MS, STOP_EVERY_ORDER } from "../pay.js";
 import { awaitOpeners } from "../reject.js";
 import { type Lease, SwitchedError } from "./lease.js";
+import { SignedOrders } from "./signed.js";
 import { Window } from "./window.js";
 
 /** How often the holder of the lease asks whether the network has switched. */
@@ -53,7 +54,11 @@ export async function payOrders(
   const aside = new Set<Named>();
   let lastFailure: Error | undefined;
   const window = new Window();
-  lease.onSaved = (records, signingMs) => window.noteSaved(records, signingMs);
+  const signedOrders = new SignedOrders();
+  lease.onSaved = (records, signingMs) => {
+    window.noteSaved(records, signingMs);
+    for (const { ref } of records) signedOrders.add(ref, true);
+  };
 
   async function decide(payments: Payment[], decisions: Decision[]): Promise<void> {
     const rejects = decisions.some(({ status }) => status === "rejected");
@@ -72,7 +77,7 @@ export async function payOrders(
     await lease.write("SELECT quillway_decide($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)", columns, { decided: 1 });
     [open, movedAt] = [open - payments.length, performance.now()];
     const undecided = decisions.find(({ status }) => status === "pending");
-    if (!undecided) return;
+    if (!undecided) return payments.forEach(({ ref }, i) => signedOrders.remove(ref!, reached(decisions[i]!.status)));
     await wallet.checkStore({ signal });
     throw new Error(`an order is still pending: ${undecided.reason}`);
   }
@@ -89,17 +94,20 @@ export async function payOrders(
     lastFailure = new Error(`the order "${payment.ref}" is set aside, to be tried again: ${cause}`, { cause });
     failedAt.set(payment.ref, performance.now());
     window.noteDecided(payment.ref);
+    signedOrders.remove(payment.ref, false);
     aside.add(payment);
     database.report(lastFailure);
   }
 
   /** Halves a batch that the wallet refuses or cannot sign, until it has found the orders that are at fault. */
-  const pay = (payments: Named[]): Promise<void> =>
+  const pay = (payments: Named[], refusalCounts = signedOrders.watch()): Promise<void> =>
     send(payments).then(
       (outcomes) => decide(payments, outcomes),
       async (error: Error) => {
         const isRefused = isRefusal(error) && !(error instanceof WrongKeysError);
         if (!isRefused && (signal.aborted || STOP_EVERY_ORDER.some((kind) => error instanceof kind))) throw error;
+        if (payments.length === 1 && isRefused && !refusalCounts())
+          return signedOrders.settled(payments[0]!.ref, signal).then(() => pay(payments));
         if (payments.length === 1 && isRefused)
           return decide(payments, [{ status: "rejected", reason: error.message }]);
         if (payments.length === 1) return setAside(payments[0]!, error);
@@ -114,6 +122,7 @@ export async function payOrders(
   async function start(payments: Named[]): Promise<void> {
     const refs = payments.map(({ ref }) => ref);
     const { signed, forget } = await lease.remember(refs, chainId);
+    for (const ref of refs) if (signed.has(ref)) signedOrders.add(ref, false);
     const parts: Promise<void>[] = [];
     const give = (part: Named[]) => {
       if (part.length > 0) parts.push(pay(part).catch((error) => lease.end(error)));
