@@ -89,6 +89,7 @@ type courier struct {
 	mu      sync.Mutex
 	lines   map[holder]*line
 	later   map[ledger.Key][]*line // those of the lines that are not of an account's first holder
+	aside   map[ledger.Key][]*line // those that were set aside
 	lanes   map[laneID]*lane
 	resting []*line
 	failing int // lines whose last visit failed at the usual url
@@ -101,7 +102,7 @@ func newCourier(queue *queue, accounts *accounts, config Config) *courier {
 	c := &courier{
 		nextAside: firstAside, queue: queue, accounts: accounts, concurrency: cmp.Or(config.Concurrency, DefaultConcurrency), tick: cmp.Or(config.firstRetry, firstRetry),
 		slowAfter: cmp.Or(config.slowAfter, slowAfter), blameAfter: cmp.Or(config.blameAfter, blameAfter),
-		lines: map[holder]*line{}, later: map[ledger.Key][]*line{}, lanes: map[laneID]*lane{},
+		lines: map[holder]*line{}, later: map[ledger.Key][]*line{}, aside: map[ledger.Key][]*line{}, lanes: map[laneID]*lane{},
 	}
 	c.sender = newSender(config, c.concurrency)
 	return c

@@ -5,24 +5,36 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tallyport/quillway/ledger"
 )
 
 // openLine begins a holder's line. The caller holds c.mu, or run has not begun.
 func (c *courier) openLine(h holder, first uint64) *line {
 	l := &line{holder: h, first: first}
-	if c.lines[h] = l; h.since > 0 && !h.isAside() {
-		c.later[h.account] = append(c.later[h.account], l)
+	if c.lines[h] = l; h.since > 0 {
+		index := c.indexOf(h)
+		index[h.account] = append(index[h.account], l)
 	}
 	return l
+}
+
+// indexOf returns the map that finds a holder's line by its account.
+func (c *courier) indexOf(h holder) map[ledger.Key][]*line {
+	if h.isAside() {
+		return c.aside
+	}
+	return c.later
 }
 
 // closeLine forgets an empty line. The caller holds c.mu.
 func (c *courier) closeLine(l *line) {
 	delete(c.lines, l.holder)
-	if rest := slices.DeleteFunc(c.later[l.account], func(other *line) bool { return other == l }); len(rest) > 0 {
-		c.later[l.account] = rest
+	index := c.indexOf(l.holder)
+	if rest := slices.DeleteFunc(index[l.account], func(other *line) bool { return other == l }); len(rest) > 0 {
+		index[l.account] = rest
 	} else {
-		delete(c.later, l.account)
+		delete(index, l.account)
 	}
 }
 

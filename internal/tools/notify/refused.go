@@ -22,7 +22,7 @@ const (
 	patience = 3
 	// goneRest is the ticks for which a line rests after 410, unless it gets another url or another webhook.
 	goneRest = 3600
-	// firstAside is the lowest holder.since of the lines that hold one refused entry each. No account has had so many periods.
+	// firstAside is the lowest holder.since of the lines that begin with one refused entry each. No account has had so many periods.
 	firstAside = 1 << 31
 )
 
@@ -60,8 +60,13 @@ func divide(message []byte) []byte {
 func (c *courier) deliverPieces(ctx context.Context, v *visit, at place, url string, message []byte) (done bool, _ error) {
 	for {
 		piece, rest, isDivided := bytes.Cut(message, pieceEnd)
-		reply := c.send(ctx, v, url, at.account, piece)
-		if reply.isTaken() {
+		if aside, mustJoin, err := c.asideLineFor(at.holder, piece); err != nil {
+			return false, err
+		} else if mustJoin {
+			if err := c.join(aside, piece); err != nil {
+				return false, err
+			}
+		} else if reply := c.send(ctx, v, url, at.account, piece); reply.isTaken() {
 			c.noteTaken(v, at, url)
 		} else {
 			isStubborn := v.noteFailure(reply)
@@ -124,6 +129,9 @@ func (c *courier) takesALater(ctx context.Context, v *visit, at place, url strin
 	}
 	v.probes++
 	v.isGone = v.isGone && v.probes >= min(behind, patience)
+	if _, mustJoin, err := c.asideLineFor(at.holder, later); err != nil || mustJoin || setsFreeze(later) && setsFreeze(refused) {
+		return false, err
+	}
 	// An earlier release kept all of an account's holders in one line, and this url must get nothing of another's.
 	return refIn(later) == refIn(refused) && c.send(ctx, v, url, at.account, later).isTaken(), nil
 }
@@ -134,13 +142,18 @@ func (c *courier) setAside(h holder, message []byte) error {
 	h.since = c.nextAside
 	c.nextAside++
 	c.mu.Unlock()
-	aside := []webhook{{holder: h, message: message}}
-	c.number(aside)
-	if err := c.queue.rewrite(place{holder: h}, message, true); err != nil {
-		return err
-	}
 	c.sender.log.Warn("an endpoint refuses one webhook and takes later ones, which now go ahead of it; it is still sent again",
 		"account", h.account.Address(), "id", string(message[:idBytes]))
+	return c.join(h, message)
+}
+
+// join saves a message at the end of a line that is aside.
+func (c *courier) join(h holder, message []byte) error {
+	aside := []webhook{{holder: h, message: message}}
+	c.number(aside)
+	if err := c.queue.rewrite(place{h, aside[0].number}, message, true); err != nil {
+		return err
+	}
 	c.release(aside)
 	return nil
 }
