@@ -88,8 +88,9 @@ BEGIN
   RETURN (SELECT id FROM quillway_accounts WHERE chain = substr(the_key, 1, 32) AND address = substr(the_key, 33));
 END $$;
 
--- Changes when the orders are moved to another table, database or cluster, and when a standby is promoted. Some hosted servers do not
--- show their log. There every start of a server counts. The database comes last, since earlier releases' stamps end before it.
+-- Changes when the orders are moved to another table, database or cluster, when a standby is promoted, and at every start of the server,
+-- since restored files look just like one. Some hosted servers do not show their log. The database and the start come last, since
+-- earlier releases' stamps end before those.
 CREATE OR REPLACE FUNCTION quillway_origin() RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   server text;
@@ -99,7 +100,7 @@ BEGIN
   EXCEPTION WHEN feature_not_supported OR object_not_in_prerequisite_state OR insufficient_privilege OR undefined_function OR internal_error THEN
     server := format('%s/%s', extract(epoch FROM pg_postmaster_start_time()), 'quillway_orders'::regclass::oid);
   END;
-  RETURN format('%s/%s/', server, (SELECT oid FROM pg_database WHERE datname = current_database()));
+  RETURN format('%s/%s/%s/', server, (SELECT oid FROM pg_database WHERE datname = current_database()), extract(epoch FROM pg_postmaster_start_time()));
 END $$;
 
 -- Names this transaction and this server. Any promotion counts, since a restore to a point in time looks like one that lost nothing.
@@ -113,7 +114,7 @@ CREATE OR REPLACE FUNCTION quillway_is_original(its_xmin xid, stamp text, the_or
 $$;
 
 -- Such an order may have been rejected or paid in a commit that is lost. It is not paid until a caller sends it again.
--- Restored files pass for the original, and they cross the switch just as running tables do. So after it no stamp is believed.
+-- Restored files pass for the original if an earlier release has stamped them, and they cross the switch just as running tables do. So after it no stamp is believed.
 CREATE OR REPLACE FUNCTION quillway_is_in_doubt(o record, the_origin text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF o.status <> 'pending' OR o.origin = 'refs' THEN

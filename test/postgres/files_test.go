@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 // backUpFiles returns a function that puts the server's files back as they are now, as a snapshot of its disk would.
@@ -56,10 +54,10 @@ func TestRestoredFilesPayNoRejectedOrderAfterTheGuidesSteps(t *testing.T) {
 }
 
 func TestRestoredFilesPayNoRejectedOrderThoughNobodyTellsOfTheRestore(t *testing.T) {
-	if needsServer(t); knownbug.Expect(t, "the rejected order was paid") {
-		return
-	}
-	onPaper(t).paysNoRejectionThatIsLostBy((*paper).backUpFiles)
+	p := onPaper(t)
+	p.paysNoRejectionThatIsLostBy((*paper).backUpFiles)
+	p.payOnce("rejected", 1) // as its caller does if the server has only restarted
+	require.EqualValues(p, 101, p.received())
 }
 
 func TestRestoredFilesAreNotCarriedOverUnasked(t *testing.T) {
