@@ -85,7 +85,7 @@ func (w *Wallet) carryOut(ctx context.Context, options Options, newOrders func()
 	}
 	outcomes := a.outcomes(err)
 	w.proveEndedByKeys(ctx, a.orders, outcomes)
-	w.conclude(ctx, outcomes, proven, options.Wait)
+	w.conclude(ctx, outcomes, a.began, proven, options.Wait)
 	return outcomes, nil
 }
 
@@ -144,7 +144,7 @@ func (o *order) lastPayment() ledger.Transfer {
 }
 
 // conclude fetches the receipts that the book does not keep, and waits for a status.
-func (w *Wallet) conclude(ctx context.Context, outcomes []Outcome, proven uint64, goal Status) {
+func (w *Wallet) conclude(ctx context.Context, outcomes []Outcome, began time.Time, proven uint64, goal Status) {
 	var all, unproven []*Outcome
 	for i := range outcomes {
 		switch o := &outcomes[i]; {
@@ -166,6 +166,6 @@ func (w *Wallet) conclude(ctx context.Context, outcomes []Outcome, proven uint64
 			o.confirm(receipt)
 		}
 	})
-	w.client.conclude(ctx, all, proven, goal)
+	w.client.conclude(ctx, all, began, proven, goal)
 	w.doubtPricesAfter(outcomes)
 }

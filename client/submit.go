@@ -142,20 +142,20 @@ func (c *Client) newOutcomes(transfers []ledger.Transfer) ([]Outcome, []*Outcome
 // pursue has send decide the transfers, which it gets in the order for sending, and then waits for the confirmed to reach a status.
 func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, goal Status, send func([]*Outcome)) []Outcome {
 	outcomes, all := c.newOutcomes(transfers)
-	proven := max(c.prove(0), c.provenFinal().Height)
+	began, proven := time.Now(), max(c.prove(0), c.provenFinal().Height)
 	slices.SortStableFunc(all, sendingOrder)
 	send(all)
-	c.conclude(ctx, all, proven, goal)
+	c.conclude(ctx, all, began, proven, goal)
 	return outcomes
 }
 
 // conclude gives decided transfers their present status, and waits for the confirmed to reach a goal. Proven is the height that had
 // been proven when their call began.
-func (c *Client) conclude(ctx context.Context, all []*Outcome, proven uint64, goal Status) {
+func (c *Client) conclude(ctx context.Context, all []*Outcome, began time.Time, proven uint64, goal Status) {
 	// A new payment never waits for these two: its block is above all that had been proven when the call began, and has
 	// no anchor. After a restart, send must mark a payment that may be old, since a saved token is unproven.
 	repeated := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return o.Height > proven && !o.mayBeAnchored })
-	c.restoreStatuses(ctx, repeated)
+	c.restoreStatuses(ctx, repeated, began)
 	for _, o := range all {
 		o.mayBeAnchored = false // callers may compare outcomes
 	}

@@ -5,7 +5,7 @@ import { isTimeout, isUnavailable, UnreachableError } from "./errors.js";
 import { mustStop } from "./lineage.js";
 import { addTo, confirm, type Outcome, pendingOf, reached, type SendOptions } from "./outcome.js";
 import { pass } from "./pass.js";
-import { FINAL_DEPTH } from "./proofs.js";
+import { FINAL_DEPTH, SIGNED_STATUS_VERSION } from "./proofs.js";
 import type { Prover } from "./prover.js";
 import type { Answer } from "./queue.js";
 import { checkOnce, proveRejected } from "./rejection.js";
@@ -76,13 +76,13 @@ async function awaitReturn(prover: Prover, outcome: Outcome, signal: AbortSignal
 
 /** Returns what ends a call that begins now: it gives the paid their present status, and waits for them to reach a goal. */
 export function beginCall(prover: Prover) {
-  const [{ proven }, finalHeight] = [prover.gateways, prover.final.height()];
+  const [{ proven }, finalHeight, beganMs] = [prover.gateways, prover.final.height(), Date.now()];
   return async (outcomes: Outcome[], wait: Paid | undefined, signal: AbortSignal): Promise<void> => {
     // A new payment never waits for these two: its block is above all that had been proven when the call began, and has
     // no anchor. After a restart, `send` must mark a payment that may be old, since a saved token is unproven.
     const highest = Math.max(proven, await finalHeight);
     const repeated = outcomes.filter((o) => reached(o.status) && (o.height! <= highest || mayBeAnchored.has(o)));
-    await restoreStatuses(prover, repeated, await finalHeight, signal);
+    await restoreStatuses(prover, repeated, await finalHeight, beganMs, signal);
     joinLegs(outcomes);
     await settle(prover, outcomes, wait ?? "confirmed", signal);
   };
@@ -282,11 +282,17 @@ async function recheck(
  * the base chain does not bear out, are left pending, and never called merely confirmed. A new payment lies above the mark,
  * so it waits for no base node.
  */
-async function restoreStatuses(prover: Prover, repeated: Outcome[], finalHeight: number, signal: AbortSignal) {
+async function restoreStatuses(
+  prover: Prover,
+  repeated: Outcome[],
+  finalHeight: number,
+  beganMs: number,
+  signal: AbortSignal,
+) {
   for (let tries = 1; repeated.length > 0; tries++) {
     const { doubted, hasFailed } = await recheck(prover, repeated, finalHeight, signal);
     await prover.final.keep(repeated, signal);
-    repeated = await mayBeFinal(prover, doubted, signal);
+    repeated = await mayBeFinal(prover, doubted, beganMs, signal);
     if (tries === MAX_RECHECKS || hasFailed || signal.aborted) break;
   }
   for (const o of repeated) {
@@ -297,12 +303,19 @@ async function restoreStatuses(prover: Prover, repeated: Outcome[], finalHeight:
 }
 
 /** Those of some paid outcomes that an earlier run may have shown as final. */
-async function mayBeFinal(prover: Prover, doubted: Outcome[], signal: AbortSignal): Promise<Outcome[]> {
+async function mayBeFinal(
+  prover: Prover,
+  doubted: Outcome[],
+  beganMs: number,
+  signal: AbortSignal,
+): Promise<Outcome[]> {
   const unproven = doubted.filter((o) => reached(o.status) && o.status !== "final");
   if (unproven.length === 0) return [];
   const brief = { signal, timeoutMs: prover.gateways.patienceMs };
-  const final = await within(brief, (signal) => prover.markedFinal(signal)).catch(() =>
-    Math.max(...prover.gateways.tokens.held.map((token) => token.final)),
-  );
-  return unproven.filter((o) => o.height! <= final);
+  const final = await within(brief, (signal) => prover.markedFinal(signal)).catch(() => undefined);
+  if (final !== undefined) return unproven.filter((o) => o.height! <= final);
+  // Where no head has a mark, only a block's date shows that it is too young: final takes six base blocks.
+  const youngFromMs = beganMs - prover.genesis.file.base.interval_ms;
+  const isOld = (o: Outcome) => prover.genesis.settings.ruleVersion < SIGNED_STATUS_VERSION && o.timeMs! < youngFromMs;
+  return unproven.filter((o) => prover.gateways.tokens.held.some((token) => o.height! <= token.final) || isOld(o));
 }

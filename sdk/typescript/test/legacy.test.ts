@@ -6,6 +6,8 @@ import { join } from "node:path";
 import { after, describe, it } from "node:test";
 
 import {
+  checkpoints,
+  Client,
   InsufficientFundsError,
   MemoryStore,
   type Outcome,
@@ -50,6 +52,18 @@ describe("a wallet below rule version 4", () => {
     const nonces = new Set(outcomes.map(({ transfer }) => transfer.nonce));
     assert.equal(nonces.size, 5);
     await holds(me.address, OPENING - 5n, Math.max(...nonces) + 1);
+  });
+
+  promise("calls no old payment merely confirmed while its status cannot be read", async (me, to) => {
+    const pay = (nonce: number) => [devnet.sign(me, { to, amount: 5n, nonce })];
+    const patient = { timeoutMs: PATIENCE_MS };
+    await honest.submit(pay(0), { wait: "final", ...patient });
+    const withholding: typeof fetch = (url, init) =>
+      /\/receipt\b/.test(String(url)) ? Promise.reject(new Error("dead")) : fetch(url, init);
+    const config = { gateways, genesis: devnet.genesis, patienceMs: 1000, fetch: withholding, base: checkpoints() };
+    const [again] = await new Client(config).submit(pay(0), patient);
+    assert.equal(again!.status, "pending");
+    assert.match(again!.reason!, /may be final/);
   });
 
   promise("never takes an equal, earlier payment for this one", async (me, to) => {
