@@ -281,7 +281,10 @@ func (n *Network) block(height uint64, query url.Values) api.Block {
 
 func (n *Network) entry(at place) api.Transfer {
 	t := n.blocks[at.height].transfers[at.position]
-	return api.Transfer{ID: t.ID(n.Genesis.ChainID()).String(), Status: api.Confirmed, Height: at.height, Kind: t.Kind().String(), To: t.To().String(), Raw: hex.EncodeToString(t)}
+	return api.Transfer{
+		ID: t.ID(n.Genesis.ChainID()).String(), Status: api.Confirmed, Height: at.height, Kind: t.Kind().String(),
+		From: t.From().String(), To: t.To().String(), Raw: hex.EncodeToString(t),
+	}
 }
 
 func (n *Network) receipt(at place, query url.Values) string {

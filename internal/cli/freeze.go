@@ -261,6 +261,9 @@ func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, c *clie
 				list.cancelled, list.payer.name, currency.Code)
 		}
 		outcomes, err := list.outcomes, list.refusal
+		if isLongWait && followEarlierRuns(ctx, c, outcomes) > 0 {
+			cmd.PrintErrf("An earlier run's %s has held ever since, so this one waits for that.\n", kind)
+		}
 		await(ctx, c, outcomes, f.wait)
 		if err != nil && f.csv == "" {
 			return err
@@ -297,7 +300,7 @@ func (f *sendFlags) sendFreezes(ctx context.Context, cmd *cobra.Command, c *clie
 	return cmp.Or(err, freezeVerdict(f.wait, all))
 }
 
-// freezeVerdict is verdict for transfers with no refs. To run the command again would not follow them, but send others and wait for those.
+// freezeVerdict is verdict for transfers with no refs. To run the command again would send others, at a fee each.
 func freezeVerdict(goal client.Status, outcomes []client.Outcome) error {
 	var last *client.Outcome
 	for i, o := range outcomes {
@@ -316,7 +319,7 @@ func freezeVerdict(goal client.Status, outcomes []client.Outcome) error {
 	if last == nil {
 		return verdict(goal, outcomes...)
 	}
-	advice := fmt.Sprintf("not %s yet; carry on with `quillway receipt %s --wait %[1]s`, since this command would begin anew", goal, last.ID)
+	advice := fmt.Sprintf("not %s yet; carry on with `quillway receipt %s --wait %[1]s`, since this command would pay the fees again", goal, last.ID)
 	if slices.ContainsFunc(outcomes, func(o client.Outcome) bool { return o.Status == client.Rejected }) {
 		advice = "send the rejected rows again. The others are " + advice
 	}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/clienttest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -27,8 +26,12 @@ type paperFreezer struct {
 }
 
 func asFreezer(t *testing.T, test func(*paperFreezer)) {
+	asFreezerUnder(t, ledger.FirstRuleVersion, test)
+}
+
+func asFreezerUnder(t *testing.T, version uint32, test func(*paperFreezer)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &paperFreezer{t, clienttest.NewUnder(ledger.FirstRuleVersion, nil), filepath.Join(t.TempDir(), "store")}
+		f := &paperFreezer{t, clienttest.NewUnder(version, nil), filepath.Join(t.TempDir(), "store")}
 		f.SetCurrencies(func(list ledger.Currencies) ledger.Currencies {
 			list[0].Code, list[0].Freezer = "USD", ledger.KeyOf(ledger.DevKey(0))
 			return list
@@ -175,9 +178,6 @@ func TestAFreezeCancelsNoPaymentOfASharedKey(t *testing.T) {
 }
 
 func TestARepeatedFreezeEndsOnceTheFirstIsFinal(t *testing.T) {
-	if knownbug.Expect(t, "not final yet") {
-		return
-	}
 	asFreezer(t, func(f *paperFreezer) {
 		first := f.lists(nil)
 		confirmFreezes(f.minute(), first, client.Confirmed)
