@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 // backUpFiles returns a function that puts the server's files back as they are now, as a snapshot of its disk would.
@@ -50,7 +52,7 @@ func (p *paper) paysNoRejectionThatIsLostBy(backUp func(*paper) func()) {
 }
 
 func TestRestoredFilesPayNoRejectedOrderAfterTheGuidesSteps(t *testing.T) {
-	onPaper(t).paysNoRejectionThatIsLostBy((*paper).backUpFilesAsTheGuideSays)
+	onPaper(t).paysNoRejectionThatIsLostBy(func(p *paper) func() { return p.withOldStamps().backUpFilesAsTheGuideSays() })
 }
 
 func TestRestoredFilesPayNoRejectedOrderThoughNobodyTellsOfTheRestore(t *testing.T) {
@@ -58,6 +60,19 @@ func TestRestoredFilesPayNoRejectedOrderThoughNobodyTellsOfTheRestore(t *testing
 	p.paysNoRejectionThatIsLostBy((*paper).backUpFiles)
 	p.payOnce("rejected", 1) // as its caller does if the server has only restarted
 	require.EqualValues(p, 101, p.received())
+}
+
+func TestRestoredFilesOfAnEarlierReleasePayNoRejectedOrder(t *testing.T) {
+	if needsServer(t); knownbug.Expect(t, "the rejected order was paid") {
+		return
+	}
+	onPaper(t).paysNoRejectionThatIsLostBy(func(p *paper) func() { return p.withOldStamps().backUpFiles() })
+}
+
+// withOldStamps takes the server's start out of the orders' stamps.
+func (p *paper) withOldStamps() *paper {
+	p.exec(durably + `UPDATE quillway_orders SET origin = regexp_replace(quillway_stamp(), '[^/]*/$', '')`)
+	return p
 }
 
 func TestRestoredFilesAreNotCarriedOverUnasked(t *testing.T) {
