@@ -58,8 +58,9 @@ func TestRestoredFilesPayNoRejectedOrderAfterTheGuidesSteps(t *testing.T) {
 func TestRestoredFilesPayNoRejectedOrderThoughNobodyTellsOfTheRestore(t *testing.T) {
 	p := onPaper(t)
 	p.paysNoRejectionThatIsLostBy((*paper).backUpFiles)
-	p.payOnce("rejected", 1) // as its caller does if the server has only restarted
-	require.EqualValues(p, 101, p.received())
+	p.leave("rejected", 1) // as its caller does if the server has only restarted
+	p.payOnce("last", 100)
+	require.EqualValues(p, 201, p.received())
 }
 
 func TestRestoredFilesOfAnEarlierReleasePayNoRejectedOrder(t *testing.T) {
