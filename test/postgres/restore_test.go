@@ -15,6 +15,7 @@ import (
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/postgres"
 	labpostgres "github.com/tallyport/quillway/internal/lab/postgres"
+	"github.com/tallyport/quillway/ledger"
 )
 
 func (p *paper) dump(options ...string) []byte {
@@ -152,14 +153,39 @@ func TestACopyOfTheDatabasePaysNoRejectedOrder(t *testing.T) {
 }
 
 func TestUpkeepAndACrashPutNoOrderInDoubt(t *testing.T) {
-	p := onPaper(t)
+	p := onPaperUnder(t, ledger.NewestRuleVersion)
+	p.payOnce("first", 1)
 	p.leave("left", 10)
+	p.keepUp()
+	p.crash()
+	p.pay(p.open(payer))
+	p.await("SELECT status = 'confirmed' FROM quillway_orders WHERE ref = 'left'")
+}
+
+func (p *paper) keepUp() {
 	for _, upkeep := range []string{"VACUUM FREEZE", "VACUUM FULL", "REINDEX TABLE"} {
 		p.exec(upkeep + " quillway_orders")
 	}
-	p.crash()
+}
+
+func TestBelowVersionFourUpkeepPutsNoOrderInDoubt(t *testing.T) {
+	p := onPaper(t)
+	p.leave("left", 10)
+	p.keepUp()
 	p.pay(p.open(payer))
 	p.await("SELECT status = 'confirmed' FROM quillway_orders")
+}
+
+func TestBelowVersionFourAnOrderWhoseCallerWaitsThroughACrashIsPaid(t *testing.T) {
+	inBothLanguages(t, func(p *paper, language string) {
+		w := p.startTwin(language, "KEYLESS=1")
+		w.orders <- "waiting 10\n"
+		p.await("SELECT count(*) = 1 FROM quillway_orders")
+		p.crash()
+		p.pay(p.open(payer))
+		require.Equal(p, "waiting confirmed", w.answer())
+		require.EqualValues(p, 10, p.received())
+	})
 }
 
 func newAsynchronousPair(paper *paper) *pair {
