@@ -371,3 +371,7 @@ The same machines then ran a network with the default 2 s blocks and 5,000 payme
 With the other eight, the p99 was 2.61 s through a reorg, 4.86 s through two blocks in a partition, 3.26 s for a silent producer, and 2.72 s for a killed one with late commitments.
 
 **Not run at this size:** a power cut that drops unsynced writes, 200 million accounts, a connection for each wallet, and capped links.
+
+## The eighth run: a bound on censors, and gateways that answer as they open
+
+**The questions, written before the run.** [A censor now has under 8 s](bugs/bug-e266838b-K33.md), which can cost an honest producer its turn while it works a long backlog off. Do the scenes with a backlog suffer for that at full size? What does a cold start take now that gateways answer while they open their data? And what do the brief's three faults cost at its whole rate? One machine is full at 30 signers, and opens no 220 ledgers of 40 million accounts.
