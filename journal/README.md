@@ -241,6 +241,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Spare Bitcoin nodes](spare-bitcoin-nodes.md)
 - [Sparing retries, and a load that lives through an outage](sparing-retries.md)
 - [Starved nodes, outages and turns](starved-nodes-and-turns.md)
+- [Putting back what was made easier in the drills](strict-drills.md)
 - [Putting back the tests that were made easier](strict-tests.md)
 - [Suspicions about the connectors](suspicions-about-connectors.md)
 - [Suspected wrong answers about gateways](suspicions-about-gateways.md)
@@ -270,6 +271,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Which promises are still broken under rule version 4](which-promises-hold.md)
 - [Who reads a key record](who-reads-a-key-record.md)
 - [A signer's writes wait for room](writes-wait-for-room.md)
+- [Wrong answers that are left below rule version 4](wrong-answers-left-below-version-4.md)
 
 <!-- end -->
 

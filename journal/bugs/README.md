@@ -767,6 +767,9 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [The drill `cut-off` expected a token to count after an anchor had landed](bug-cut-off-drill-and-anchors.md)
 - [A restart of a slow base role let a held change of signers through](bug-e266838b-B3.md)
 - [An earlier release's proposal could still add a member with no notice](bug-e266838b-B6.md)
+- [A repeated payment that had been final was called confirmed](bug-e266838b-B7.md)
+- [Restored files of PostgreSQL paid an order that had been rejected](bug-e266838b-B8.md)
+- [After a restore, an order was rejected for want of funds and then paid](bug-e266838b-B9.md)
 - [An approved payout paid a receiver that was frozen after the draft](bug-e266838b-K10.md)
 - [A payout that was cancelled on another machine went on with its pending rows](bug-e266838b-K12.md)
 - [bucket verify passed a copy that lacked its newest objects](bug-e266838b-K13.md)
@@ -780,6 +783,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A mistaken rollback destroyed a signer's votes](bug-e266838b-K3.md)
 - [With quick blocks, an election waited for a dead winner for good](bug-e266838b-K32.md)
 - [With quick blocks, a censor could hold a payment for over 8 s](bug-e266838b-K33.md)
+- [An unfreeze's webhook overtook its freeze's](bug-e266838b-K35.md)
 - [A row that said `pesos` paid dollars](bug-e266838b-K4.md)
 - [A stop that met an election made three turns in a row](bug-e266838b-K40.md)
 - [A request that its second gateway refused waited for a frozen first](bug-e266838b-K41.md)
@@ -921,6 +925,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [After a hole, the Python client paid no named ref](bug-e266838b-phones-8.md)
 - [A dry run left 0 to pay of a payout that was wholly unpaid](bug-e266838b-phones-9.md)
 - [A private devnet with outsiders never became ready](bug-e266838b-private-devnet-with-outsiders.md)
+- [A gateway that had joined by a snapshot left recent proofs out](bug-e266838b-proof-after-a-snapshot.md)
 - [A link was paid after it had expired](bug-e266838b-public-1.md)
 - [On a bucket that keeps versions, the tail stopped after ten days](bug-e266838b-public-2.md)
 - [A master was made from a passkey that could never leave its device](bug-e266838b-public-3.md)
@@ -931,6 +936,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [The upgrade from version 5 waited without limit, and stopped the running replicas](bug-e266838b-queues-3.md)
 - [An unfreeze overtook an earlier rekey, and the stolen key spent](bug-e266838b-queues-4.md)
 - [After a refounding, a refund's retry failed with a bare `not_found`](bug-e266838b-refund-after-a-refounding.md)
+- [A repeated `freeze --wait final` never ended](bug-e266838b-repeated-freeze.md)
 - [Incoming passed over deposits in replaced blocks that brought as much](bug-e266838b-replaced-blocks.md)
 - [A client that sent many paid batches again never got an answer to any](bug-e266838b-resent-batches-never-finish.md)
 - [A cold start replaced blocks that its bucket said it had had](bug-e266838b-restores-1.md)
