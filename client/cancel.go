@@ -162,7 +162,7 @@ func (w *Wallet) closeRefsOf(ctx context.Context, outcomes []*Outcome, orderOf f
 				o.Cancel(ReasonCancelled)
 				place, byRef[o.ref], orders = len(orders), len(orders), append(orders, o)
 			}
-			places[i] = place
+			places[i], orders[place].unwantedRank = place, max(orders[place].unwantedRank, rankOf(o.unwanted))
 		}
 		return orders
 	})

@@ -34,6 +34,30 @@ func (w *Wallet) turnRef(to ledger.Key, number uint32) ledger.Ref {
 	return hashedRef(binary.BigEndian.AppendUint32(slices.Concat([]byte(freezeDomain), chainID[:], to[:]), number))
 }
 
+// rankAt orders the transfers for one turn as text: by their claims, and then an unfreeze before a freeze.
+func rankAt(since uint64, kind ledger.TransferKind) string {
+	if kind == ledger.Freeze {
+		return fmt.Sprintf("%016x%016x", since, 1)
+	}
+	return fmt.Sprintf("%016x%016x", since, 0)
+}
+
+// rankOf is empty for a transfer that takes no turn.
+func rankOf(t ledger.Transfer) string {
+	if t == nil || t.Kind() != ledger.Freeze && t.Kind() != ledger.Unfreeze || t.Since() == 0 || t.Ref().IsNamed() {
+		return ""
+	}
+	return rankAt(t.Since(), t.Kind())
+}
+
+// withRank has the close of a turn say which transfers it is meant for. Another machine's later one has the same ref, and must go on.
+func (o *order) withRank(reason string) string {
+	if rank := max(o.unwantedRank, rankOf(o.paying)); rank != "" && once.IsReason(reason) {
+		return reason + ":" + rank
+	}
+	return reason
+}
+
 // freeTurn returns an account's first turn, from a number on, that no gateway shows to be taken. The gateway that has just proven the
 // wallet's account is believed that it is free, so that no freeze waits for one that hangs.
 func (w *Wallet) freeTurn(ctx context.Context, to ledger.Key, number uint32) (uint32, error) {
@@ -151,7 +175,7 @@ func (w *Wallet) passTakenTurns(all []*turnTaker, orders []*order) (found bool) 
 
 // hasLostToEarlier reports whether a payment must take the next turn, since its own went to one that was signed before its call began.
 // It yields to a later one. Between the same two blocks nothing shows which was later, and a freeze then goes on. If the proof
-// at since may be old, a block above it may still be from before the call, and its date shows that.
+// at since may be old, a block above it may still be from before the call, and its date shows that. A close counts as what it was meant for.
 func (w *Wallet) hasLostToEarlier(t *turnTaker, since uint64, orderedAt time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -159,8 +183,10 @@ func (w *Wallet) hasLostToEarlier(t *turnTaker, since uint64, orderedAt time.Tim
 	if !t.takesTurn() || rival == nil {
 		return false
 	}
+	_, closed := splitClose(rival.Transfer.Memo())
 	switch order := cmp.Compare(rival.Transfer.Since(), since); {
 	case !orderedAt.IsZero() && rival.Time.Before(orderedAt) && !slices.Equal(rival.Transfer, t.order.out):
+	case rival.Transfer.IsClose() && closed != "" && closed < rankAt(since, t.Kind) && t.order.Closing == "":
 	case t.outcome.Paid() && rival.Height > since, order > 0 || order == 0 && (t.Kind != ledger.Freeze || rival.Transfer.IsClose()):
 		return false
 	}

@@ -115,6 +115,29 @@ func TestAFreezeOrUnfreezeGoesOnAfterAnEarlierOneAndYieldsToALaterOne(t *testing
 	}
 }
 
+func TestTheCloseOfATurnRejectsOnlyWhatItWasMeantFor(t *testing.T) {
+	for _, lost := range freezeKinds {
+		for _, kind := range freezeKinds {
+			withPesosUnder(t, ledger.NewestRuleVersion, func(r *rig) {
+				wallet, stale := r.givesUp(setting(lost, ana))
+				r.Seal()
+				r.paysAll(r.overtakenBy(func() {
+					r.ends(must(wallet.Cancel(r.minute(), stale[0])), client.Rejected, client.ReasonCancelled)
+				}), setting(kind, ana))
+				require.Equal(r, kind == ledger.Freeze, r.isFrozen(ana))
+			})
+		}
+		withPesosUnder(t, ledger.NewestRuleVersion, func(r *rig) {
+			_, earlier := r.givesUp(setting(ledger.Unfreeze, ana))
+			r.Seal()
+			_, equal := r.givesUp(setting(lost, ana)) // it has the claim and the kind of the one below
+			slow := r.overtakenBy(func() { must(r.walletOf(freezer).CancelAll(r.minute(), slices.Concat(earlier, equal))) })
+			r.ends(r.send(slow, setting(lost, ana)[0]), client.Rejected, client.ReasonCancelled)
+			require.False(r, r.isFrozen(ana))
+		})
+	}
+}
+
 func TestNoTurnFromBeforeItsCallDecidesAFreezeBehindAGatewayThatIsCutOff(t *testing.T) {
 	for _, missed := range [][]ledger.TransferKind{freezeKinds, {ledger.Freeze, ledger.Unfreeze, ledger.Unfreeze}} {
 		withPesosUnder(t, ledger.NewestRuleVersion, func(r *rig) {

@@ -25,9 +25,10 @@ type order struct {
 	// old is what an earlier release's store has for the ref, and noted what a Journal has.
 	old, noted ledger.Transfer
 	// likeOld is a ref transfer whose text is not known, so that the store cannot be asked for it.
-	likeOld  ledger.Transfer
-	earlier  ledger.Transfer // what the journal has for its ref from the network before a refounding
-	unwanted ledger.Transfer // what Cancel was given
+	likeOld      ledger.Transfer
+	earlier      ledger.Transfer // what the journal has for its ref from the network before a refounding
+	unwanted     ledger.Transfer // what Cancel was given
+	unwantedRank string          // the highest rankOf all that it was given for this ref
 	// publishes says that the order's close is to put on the chain what the old store or the book already says.
 	publishes bool
 
@@ -190,7 +191,7 @@ func (w *Wallet) next(o *order, view once.View) once.Step {
 
 // transferOf returns what to sign for a draft of an order's.
 func (w *Wallet) transferOf(o *order, d once.Draft) ledger.Payment {
-	t := ledger.Payment{To: w.key, Memo: w.closeMemo(o, d.Close)}
+	t := ledger.Payment{To: w.key, Memo: w.closeMemo(o, o.withRank(d.Close))}
 	if p := o.payment; d.Close == "" {
 		t = ledger.Payment{
 			Kind: p.Kind, To: p.To, Amount: p.Amount, Memo: p.Memo, Pocket: p.Pocket, HoldSeconds: p.holdSeconds(), Approval: p.Approval,

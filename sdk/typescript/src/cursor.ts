@@ -18,3 +18,8 @@ export interface Cursor {
   /** The network's. `incoming` needs it for any place but the beginning. */
   chain_id?: string;
 }
+
+/** Takes a cursor as either client writes it. Go's has `known`, and leaves out a balance or a nonce of 0. */
+export function readCursor({ known, ...cursor }: Cursor & { known?: boolean }): Cursor {
+  return known ? { ...cursor, balance: cursor.balance ?? "0", nonce: cursor.nonce ?? 0 } : cursor;
+}

@@ -7,13 +7,29 @@ import { isNotFound } from "./errors.js";
 import { allowingStale } from "./gateways.js";
 import { parseAddress } from "./keys.js";
 import type { Prover } from "./prover.js";
-import { hashedRef } from "./ref.js";
-import type { TransferKind } from "./transfer.js";
+import { hashedRef, isNamed } from "./ref.js";
+import type { Transfer, TransferKind } from "./transfer.js";
 import { refRequest, winnerOf } from "./use.js";
 
 /** Admissions take none, since they undo nothing. */
 export const takesTurn = ({ kind, ref }: { kind?: TransferKind; ref?: string }) =>
   (kind === "freeze" || kind === "unfreeze") && !ref;
+
+/** Orders the transfers for one turn as text: by their claims, and then an unfreeze before a freeze. */
+export const rankAt = (since: number, kind?: TransferKind) =>
+  [since, Number(kind === "freeze")].map((part) => part.toString(16).padStart(16, "0")).join("");
+
+/**
+ * The highest rank of those of some transfers that take turns. The close of a turn names it, since another machine's later one has
+ * the same ref, and must go on.
+ */
+export const highestRank = (transfers: (Transfer | undefined)[]): string | undefined =>
+  transfers
+    .flatMap((t) =>
+      t && takesTurn({ kind: t.kind }) && t.since > 0 && !isNamed(t.ref!) ? [rankAt(t.since, t.kind)] : [],
+    )
+    .sort()
+    .at(-1);
 
 /**
  * An account's first turn, from a number on, that no gateway shows to be taken. The gateway that has just proven the

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { type Cursor, NoChainIdError, OtherChainError, PrivateKey } from "../src/index.js";
+import { type Cursor, CursorError, NoChainIdError, OtherChainError, PrivateKey } from "../src/index.js";
 import { PATIENCE_MS, startDevnet } from "./devnet.js";
 
 test("a cursor of another network is refused", { timeout: PATIENCE_MS }, async (t) => {
@@ -30,4 +30,8 @@ test("a cursor of another network is refused", { timeout: PATIENCE_MS }, async (
     await assert.rejects(firstPaid({ ...cursor, chain_id: undefined }), NoChainIdError);
     assert.equal((await firstPaid(cursor)).transfer.amount, 2n);
   }
+
+  const asGoWrites = { ...cursors[1]!, known: true, nonce: undefined };
+  assert.equal((await firstPaid(asGoWrites)).transfer.amount, 2n);
+  await assert.rejects(firstPaid({ ...asGoWrites, balance: "9" }), CursorError, "so its balance counts as known");
 });

@@ -56,6 +56,16 @@ describe("a freeze or an unfreeze", { timeout: 3 * PATIENCE_MS }, () => {
     assert.equal((await devnet.connect().submit([stale], patiently))[0]!.status, "rejected");
   });
 
+  it("goes on if another machine cancels an earlier one", async () => {
+    const to = PrivateKey.dev(35).address;
+    const stale = [await givenUp("unfreeze", to)];
+    const client = through(devnet, async ({ transfers }) => {
+      if (transfers.length > 0 && stale.length > 0) await freezer(devnet.connect()).cancel(stale.pop()!, patiently);
+    });
+    assert.ok(reached((await freezer(client).send({ kind: "freeze", to, amount: 0n }, patiently)).status));
+    assert.equal((await client.account(to, patiently)).frozen, true);
+  });
+
   it("goes on if an earlier one is confirmed first", async () => {
     const to = PrivateKey.dev(33).address;
     const stale = [await givenUp("unfreeze", to)];

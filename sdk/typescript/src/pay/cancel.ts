@@ -88,6 +88,7 @@ async function closeRefsOf(engine: Engine, all: [Outcome, () => OpenOrder][], si
     places = all.map(([, newOrder]) => {
       const order = newOrder();
       if (!byRef.has(order.ref)) byRef.set(order.ref, orders.push(closing(order, "cancelled")) - 1);
+      else if (order.unwanted) orders[byRef.get(order.ref)!]!.alsoUnwanted.push(order.unwanted);
       return byRef.get(order.ref)!;
     });
     return orders;

@@ -6,9 +6,10 @@ import { parseAddress, toAddress } from "../keys.js";
 import { REUSED } from "../once/verdict.js";
 import { type Outcome, reached, type SendOptions } from "../outcome.js";
 import { InvalidPaymentError, type Payment, RefReusedError } from "../payment.js";
+import { splitClose } from "../refundmemo.js";
 import { checkpointOf } from "../span.js";
 import { beginCall } from "../submit.js";
-import { freeTurn, takesTurn } from "../turns.js";
+import { freeTurn, rankAt, takesTurn } from "../turns.js";
 import type { Engine } from "./engine.js";
 import { OpenOrder } from "./orders.js";
 
@@ -87,7 +88,7 @@ function takersOf(payments: Payment[]): Taker[] {
 /**
  * Whether a payment must take the next turn, since its own went to one that was signed before its call began. It yields to a
  * later one. Between the same two blocks nothing shows which was later, and a freeze then goes on. If the proof at `since` may be
- * old, a block above it may still be from before the call, and its date shows that.
+ * old, a block above it may still be from before the call, and its date shows that. A close counts as what it was meant for.
  */
 function hasLostToEarlier(taker: Taker, since: number, orderedAtMs: number): boolean {
   const [{ payment, turn }, use, { transfer, id, status }] = [taker, taker.order!.use, taker.outcome!];
@@ -95,7 +96,9 @@ function hasLostToEarlier(taker: Taker, since: number, orderedAtMs: number): boo
   const lead = use.transfer.since - since;
   const yields = lead > 0 || (lead === 0 && (payment.kind !== "freeze" || use.transfer.isClose));
   const predatesCall = use.timeMs < orderedAtMs && use.transfer.hex !== taker.order!.out?.hex;
-  if (!predatesCall && (yields || (reached(status) && use.height > since))) return false;
+  const closed = splitClose(use.transfer).refund;
+  const closesEarlier = !!closed && closed < rankAt(since, payment.kind) && !taker.order!.state.closing;
+  if (!predatesCall && !closesEarlier && (yields || (reached(status) && use.height > since))) return false;
   turn.number++;
   taker.outcome = { transfer, id, status: "rejected", reason: REUSED, rival: use.id };
   return true;

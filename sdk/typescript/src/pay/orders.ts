@@ -17,6 +17,7 @@ import { checkpointOf, predatesRefs } from "../span.js";
 import { FundsInUseError, isSpender, leastFee, type Priced } from "../terms.js";
 import { bodyOf, needsAmount, type Transfer } from "../transfer.js";
 import { judgedBy, type Use } from "../use.js";
+import { highestRank } from "../turns.js";
 import { bodyOfBulk, type Group, inBulks, type Tie } from "./bulks.js";
 import { FirstHolds } from "./firstholds.js";
 
@@ -44,6 +45,8 @@ export class OpenOrder {
   likeOld?: Transfer;
   /** What `cancel` was given. */
   unwanted?: Transfer;
+  /** The others that it was given for this ref. */
+  readonly alsoUnwanted: Transfer[] = [];
   /** Its close is to put on the chain what the old store or the book already says. */
   publishes = false;
 
@@ -258,7 +261,14 @@ export class Orders {
   bodyOf(order: OpenOrder, { since, nonce, fee, close }: Draft): Uint8Array {
     const [{ ref, payment, state }, { address, sender }, generation] = [order, this.#payer, this.#generationOf(order)];
     const terms = close
-      ? { to: address, amount: 0n, memo: joinClose(close, this.#refundOf(order)) }
+      ? {
+          to: address,
+          amount: 0n,
+          memo: joinClose(
+            close,
+            this.#refundOf(order) ?? highestRank([order.paying, order.unwanted, ...order.alsoUnwanted]),
+          ),
+        }
       : { ...payment!, ...state.expiry };
     return bodyOf(sender.account, { ...terms, fee, nonce, generation, claim: { ref, since } });
   }
