@@ -31,6 +31,19 @@ Now nothing leaves before it is recorded, and `proveEnded` reads those records a
 
 One test of what may take effect, in `standing.go`, replaced five: `isUndecided`, `openAfter`, `closeInherited`, `openOrders` and `progressOf`. The closing code asks it too, so an error there would mislead both. It answers "may" unless it has a proof.
 
+## The scope, and the proofs of a co-signer
+
+The check then failed both ways: it left out records by where they lay, and it could not prove the end of another account's order.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Whose a record is | A test for each kind, or one | One, `answersFor`: the key or policy is its sender, or has signed it |
+| A link's payment that `--from`'s key has signed | Close it, or name it | Name it. `--all` on that account would also end what other keys have ordered |
+| The end of another account's order | Its receipts, its sender's book, or a note from `order submit` | All three, the cheapest first. Receipts cannot show that a payout never began, a book is the whole history, and a seizer may read neither |
+| A close that takes the turn of another machine's freeze | Go on after any close that the call did not ask for, or have the close say what it is meant for | The second. With the first, `cancel ID` from another machine would succeed and the freeze be made anyway |
+
+`--all` now reads every store in the wallet, and the book of each other account that the key has signed for, for which it waits for that store's lock. The close of a turn is 33 bytes longer.
+
 ## The cost
 
 One least fee for each currency that the key holds, and one for each nonce up to an order's, to at most 32. A freeze or a rekey now waits for one sync of the store, as a payment does, and fails on a full disk. The wallet keeps a copy of each order. The last check asks no gateway unless the book leaves something open.

@@ -79,6 +79,7 @@ type cancellation struct {
 	// These are for the last check: see proveEnded.
 	proven          *standing
 	hasEndedUnnoted bool
+	isNeverPaid     bool
 }
 
 func (f *cancelFlags) cancel(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
@@ -113,8 +114,12 @@ func (f *cancelFlags) cancel(ctx context.Context, cmd *cobra.Command, c *client.
 	} else if err != nil {
 		return err
 	}
-	id := strings.Join(args, "")
-	return f.conclude(cmd, done, func() error { return f.proveEnded(ctx, c, known, done, id) })
+	unproven := f.proveEnded(ctx, c, known, done, strings.Join(args, ""))
+	if errors.Is(unproven, errNothingOfItsOwn) {
+		return unproven
+	}
+	rekeyed := withdrawRekeys(ctx, c, done)
+	return f.conclude(cmd, done, unproven, rekeyed)
 }
 
 // accountsWithOrders returns the key's accounts that have ordered what is to be cancelled, or else the one that --from names.
@@ -220,8 +225,8 @@ func (f *cancelFlags) cancelEach(ctx context.Context, c *client.Client, accounts
 	return done, nil
 }
 
-// conclude reports, and returns nil only if all is proven rejected, and the last check passes.
-func (f *cancelFlags) conclude(cmd *cobra.Command, done []cancellation, lastCheck func() error) error {
+// conclude reports, and returns nil only if all is proven rejected, and neither the last check nor withdrawRekeys has failed.
+func (f *cancelFlags) conclude(cmd *cobra.Command, done []cancellation, unproven, rekeyed error) error {
 	var rows, all []client.Outcome
 	var unstopped error
 	for _, d := range done {
@@ -248,16 +253,16 @@ func (f *cancelFlags) conclude(cmd *cobra.Command, done []cancellation, lastChec
 		tooLate = fmt.Errorf("it is too late for the payments above: %q names a payout, refund or link, and they are confirmed", f.ref)
 	case slices.ContainsFunc(all, client.Outcome.Paid):
 		tooLate = errors.New("it is too late: the transfer is confirmed")
-	case isUnknown:
+	case isUnknown && rekeyed == nil:
 		tooLate = errors.New("that order can no longer take effect, but it may have; see `quillway status` with its id, or for a change of keys `quillway rekey show`")
 	}
 	if slices.ContainsFunc(all, isPending) {
 		unstopped = errors.Join(unstopped, errors.New("it is still possible; run the same command again"))
 	}
-	if err := errors.Join(unstopped, lastCheck()); err != nil {
-		return exitError{err, exitUndecided}
+	if err := errors.Join(unstopped, unproven); err != nil {
+		return exitError{errors.Join(err, rekeyed), exitUndecided}
 	}
-	return tooLate
+	return errors.Join(tooLate, rekeyed)
 }
 
 func isPending(o client.Outcome) bool { return o.Status == client.Pending }

@@ -17,7 +17,7 @@ import (
 // cancelAll ends the transfers that are signed, the rows that wait for a number, and the orders for co-signers.
 func (p *payer) cancelAll(ctx context.Context, d *cancellation) error {
 	open, inherited, err := p.openRecords(ctx)
-	if isNeverPaid(err) { // it can close nothing
+	if d.isNeverPaid = isNeverPaid(err); d.isNeverPaid { // it can close nothing
 		return nil
 	} else if err != nil {
 		return err

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +27,10 @@ type lastCheck struct {
 	proofs    map[ledger.Key]error // of the accounts that the check has asked for
 	hasEnded  map[ledger.Key]bool  // the orders of which an earlier release noted only the rows
 	open      []string
+	hasFound  bool // any record in scope, ended or not
 }
+
+var errNothingOfItsOwn = errors.New("this machine has ordered nothing for it, and it has no account; check --from")
 
 // proveEnded returns nil only if all that the wallet has ordered within the command's scope is proven to be decided, or dead.
 func (f *cancelFlags) proveEnded(ctx context.Context, c *client.Client, known currencies, done []cancellation, id string) error {
@@ -41,8 +43,16 @@ func (f *cancelFlags) proveEnded(ctx context.Context, c *client.Client, known cu
 		check.standings[d.address], check.hasEnded[d.address] = d.proven, d.hasEndedUnnoted
 	}
 	orders, unread := readKept(c.Genesis().ChainID())
-	accounts, err := check.accounts(known, orders)
-	unread = errors.Join(unread, err)
+	here, err := ring.Accounts(c.Genesis().ChainID())
+	earlier, unlisted := ring.Accounts(c.Genesis().Settings.Additions().Earlier.ChainID)
+	unread = errors.Join(unread, err, unlisted)
+	senders := slices.Concat(here, slices.DeleteFunc(earlier, func(key ledger.Key) bool { return slices.Contains(here, key) }))
+	accounts := check.accounts(known, senders, orders)
+	for _, sender := range senders {
+		if f.all && !slices.ContainsFunc(accounts, func(a account) bool { return a.address == sender }) {
+			unread = errors.Join(unread, check.walkSignedFor(ctx, sender, accounts))
+		}
+	}
 	isAsked := make([]bool, len(orders))
 	for _, account := range accounts {
 		records, err := check.walkFiles(ctx, account.address)
@@ -53,6 +63,7 @@ func (f *cancelFlags) proveEnded(ctx context.Context, c *client.Client, known cu
 	}
 	for i, o := range orders {
 		if isAsked[i] || o.ID.String() == id {
+			check.hasFound = true
 			check.walkOrder(ctx, o)
 		}
 	}
@@ -60,16 +71,20 @@ func (f *cancelFlags) proveEnded(ctx context.Context, c *client.Client, known cu
 	if count := len(check.open); count > 0 {
 		unread = errors.Join(fmt.Errorf("these are NOT cancelled (%d):\n  %s", count, strings.Join(check.open[:min(count, maxShown)], "\n  ")), unread)
 	}
+	isUnknown := len(done) > 0 && !slices.ContainsFunc(done, func(d cancellation) bool { return !d.isNeverPaid })
+	if unread == nil && isUnknown && !check.hasFound && !slices.ContainsFunc(accounts, func(a account) bool { _, err := c.Account(ctx, a.address); return err == nil }) {
+		return fmt.Errorf("no gateway knows %.80s: %w", f.from, errNothingOfItsOwn)
+	}
 	return unread
 }
 
-// accounts returns those that --from may mean, in each currency in which the wallet has any record.
-func (c *lastCheck) accounts(known currencies, orders []keptOrder) (accounts []account, _ error) {
-	genesis := c.client.Genesis()
-	here, err := c.ring.Accounts(genesis.ChainID())
-	earlier, unread := c.ring.Accounts(genesis.Settings.Additions().Earlier.ChainID)
+// accounts returns those that --from may mean, in each currency that the wallet knows, or has any record in.
+func (c *lastCheck) accounts(known currencies, senders []ledger.Key, orders []keptOrder) (accounts []account) {
 	numbers := map[uint8]bool{0: true}
-	for _, key := range slices.Concat(here, earlier) {
+	for number := range known.known {
+		numbers[uint8(number)] = true
+	}
+	for _, key := range senders {
 		numbers[key.Currency()] = true
 	}
 	for _, o := range orders {
@@ -84,7 +99,7 @@ func (c *lastCheck) accounts(known currencies, orders []keptOrder) (accounts []a
 			accounts = append(accounts, found)
 		}
 	}
-	return accounts, errors.Join(err, unread)
+	return accounts
 }
 
 func (c *lastCheck) standingOf(account ledger.Key) *standing {
@@ -106,8 +121,8 @@ func (c *lastCheck) isOpen(ctx context.Context, account ledger.Key, mayTakeEffec
 	return mayTakeEffect(s)
 }
 
-// walkFiles checks an account's store, and its rows that are not signed yet. It returns the store's records that are in scope.
-func (c *lastCheck) walkFiles(ctx context.Context, account ledger.Key) ([]client.Record, error) {
+// readStore takes no lock.
+func (c *lastCheck) readStore(account ledger.Key) (keyring.Account, []client.Record, error) {
 	genesis := c.client.Genesis()
 	folder := c.ring.Account(genesis.ChainID(), account)
 	stored, err := client.ReadFileStore(folder.StorePath())
@@ -115,22 +130,78 @@ func (c *lastCheck) walkFiles(ctx context.Context, account ledger.Key) ([]client
 		folder = folder.On(earlier) // which the account's next command carries over
 		stored, err = client.ReadFileStore(folder.StorePath())
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return folder, stored, err
+}
+
+// walkFiles checks an account's store, and its rows that are not signed yet. It returns the store's records that are in scope.
+func (c *lastCheck) walkFiles(ctx context.Context, account ledger.Key) ([]client.Record, error) {
+	folder, stored, err := c.readStore(account)
+	if err != nil {
 		return nil, err
+	}
+	const advice = "run the same command again"
+	signed := withInsteadOf(byRef(stored), c.client)
+	records, err := c.inScope(folder, stored, signed)
+	if c.walkRecords(ctx, account, records, advice); !c.all {
+		return records, err
+	}
+	s := c.standingOf(account)
+	isUnused := func(ref string) bool { return !s.isUsed(ledger.NamedRef(account, ref)) }
+	if drafted := folder.Drafted(); !c.hasEnded[account] && folder.Chain() == s.genesis.ChainID().String() && (drafted.Partial || slices.ContainsFunc(drafted.Refs, isUnused)) {
+		c.open = append(c.open, fmt.Sprintf("a payout that an earlier release drafted from %s may yet be paid; %s", account.Address(), advice))
+	}
+	return records, errors.Join(err, c.walkUnsigned(s, folder, signed, advice))
+}
+
+// walkSignedFor checks what some accounts' keys have signed in the store of another, such as a link's.
+func (c *lastCheck) walkSignedFor(ctx context.Context, sender ledger.Key, accounts []account) error {
+	folder, stored, err := c.readStore(sender)
+	if err != nil {
+		return err
 	}
 	signed := withInsteadOf(byRef(stored), c.client)
 	records, err := c.inScope(folder, stored, signed)
+	records = slices.DeleteFunc(records, func(r client.Record) bool {
+		record := authorshipOf(r.Transfer)
+		return !slices.ContainsFunc(accounts, func(a account) bool { return a.answersFor(record) })
+	})
+	if len(records) == 0 {
+		return err
+	}
+	advice := fmt.Sprintf("it is from %s, so run this with that account's name as --from", sender.Address())
+	if unread := c.readBookOf(ctx, account{address: sender, policy: records[len(records)-1].Transfer.Policy()}); unread != nil {
+		advice += fmt.Sprintf(" (it may have ended, but that cannot be read: %v)", unread)
+	}
+	c.walkRecords(ctx, sender, records, advice)
+	return errors.Join(err, c.walkUnsigned(c.standingOf(sender), folder, signed, advice))
+}
+
+// readBookOf is for an account that has a store, and that the closing code has not opened.
+func (c *lastCheck) readBookOf(ctx context.Context, a account) error {
+	p, err := (&payerFlags{onlyDrafts: true}).openPayer(ctx, c.client, source{account: a})
+	if err != nil {
+		return err
+	}
+	defer p.store.Close()
+	if _, err = p.readBook(ctx); err != nil {
+		_, _ = p.keptBook(ctx) // what it had proven before still holds
+	}
+	c.standings[a.address] = p.standing()
+	return err
+}
+
+func (c *lastCheck) walkRecords(ctx context.Context, account ledger.Key, records []client.Record, advice string) {
 	isTold := map[string]bool{}
 	for _, r := range records {
+		c.hasFound = true
 		if t := r.Transfer; c.isOpen(ctx, account, func(s *standing) bool { return s.mayPay(r) }) && !isTold[paymentOf(t)] {
 			isTold[paymentOf(t)] = true
-			c.open = append(c.open, fmt.Sprintf("the transfer %s (%s, to %s) is still possible; run the same command again", t.ID(genesis.ChainID()), t.Kind(), t.To().Address()))
+			c.open = append(c.open, fmt.Sprintf("the transfer %s (%s, to %s) is still possible; %s", t.ID(c.client.Genesis().ChainID()), t.Kind(), t.To().Address(), advice))
 		}
 	}
-	if c.all {
-		err = errors.Join(err, c.walkUnsigned(c.standingOf(account), folder, signed))
-	}
-	return records, err
 }
 
 func (c *lastCheck) inScope(folder keyring.Account, stored []client.Record, signed map[string]ledger.Transfer) (_ []client.Record, err error) {
@@ -150,7 +221,7 @@ func (c *lastCheck) inScope(folder keyring.Account, stored []client.Record, sign
 }
 
 // walkUnsigned checks what a command would sign if it were run again. A name that is closed stops that by itself.
-func (c *lastCheck) walkUnsigned(s *standing, folder keyring.Account, signed map[string]ledger.Transfer) error {
+func (c *lastCheck) walkUnsigned(s *standing, folder keyring.Account, signed map[string]ledger.Transfer, advice string) error {
 	planned, err := readPlanned(folder)
 	own := waitingAmong(folder, planned)
 	isUnused := func(ref string) bool { return !s.isUsed(ledger.NamedRef(s.account, ref)) }
@@ -160,92 +231,7 @@ func (c *lastCheck) walkUnsigned(s *standing, folder keyring.Account, signed map
 		refs = append(refs, slices.DeleteFunc(withoutPaid(s.book, own, stranded), func(ref string) bool { return nextNumberFor(s.book, ref, own[ref]) == "" })...)
 	}
 	for _, ref := range refs {
-		c.open = append(c.open, fmt.Sprintf("the row or refund %.160q may yet be signed; run the same command again", ref))
-	}
-	if drafted := folder.Drafted(); !c.hasEnded[s.account] && folder.Chain() == s.genesis.ChainID().String() && (drafted.Partial || slices.ContainsFunc(drafted.Refs, isUnused)) {
-		c.open = append(c.open, fmt.Sprintf("a payout that an earlier release drafted from %s may yet be paid; run the same command again", s.account.Address()))
+		c.open = append(c.open, fmt.Sprintf("the row or refund %.160q may yet be signed; %s", ref, advice))
 	}
 	return err
-}
-
-// covers reports whether the command asks an account to end an order. It takes the account's records that are in scope.
-func (c *lastCheck) covers(ctx context.Context, a account, records []client.Record, o keptOrder) bool {
-	switch {
-	case c.id != "": // the close of a change's transfer does not end the approval in it
-		return slices.ContainsFunc(records, func(r client.Record) bool { return o.changesKeysAs(r.Transfer) })
-	case c.ref != "": // only the machine that drafted a payout knows its name
-		isSingle := len(records) > 0 && !slices.ContainsFunc(records, func(r client.Record) bool { return r.Ref != c.ref })
-		return o.from == a.address && o.kind == ledger.Bulk && (o.Payout == c.ref || o.Payout == "" && !isSingle)
-	}
-	policy := a.policy
-	if policy.IsZero() {
-		policy = ledger.SoleKey(a.address)
-	}
-	// A policy's own orders are not those of another that has some of the same keys.
-	isAmong := func(keys []ledger.Key) bool { return len(policy.Keys) == 1 && slices.Contains(keys, policy.Keys[0]) }
-	signsFor := func(currency uint8, signers ledger.Policy) bool {
-		return currency == a.address.Currency() && (isAmong(signers.Keys) || signers.Address(0) == policy.Address(0))
-	}
-	switch {
-	case o.from == a.address, o.from.Currency() == a.address.Currency() && (slices.Contains(o.Keys, a.address) || isAmong(o.Keys)):
-		return true
-	case o.kind.MayHaveRef():
-		return false
-	case o.transfers != nil:
-		return slices.ContainsFunc(o.transfers, func(leg ledger.Transfer) bool { return signsFor(leg.Currency(), leg.Policy()) })
-	case o.from.IsPocket(): // the note of an earlier release does not say who signs
-		terms, err := c.client.PocketTerms(ctx, o.from)
-		return err != nil || signsFor(o.from.Currency(), terms.Takers)
-	}
-	settings, err := c.client.Settings(ctx)
-	return o.kind == ledger.Seize && (err != nil || settings.Currencies().Of(o.from.Currency()).SeizesAs() == a.address)
-}
-
-func (c *lastCheck) walkOrder(ctx context.Context, o keptOrder) {
-	if o.generation > 0 {
-		for _, s := range c.standings {
-			if s.book != nil && s.book.generations[o.from] >= o.generation {
-				return
-			}
-		}
-		if keys, err := c.client.Keys(ctx, o.from); err != nil || keys.Generation < o.generation {
-			c.note(fmt.Sprintf("change %d of the keys of %s can be sent by anyone who has its approval. Only another change ends it: "+
-				"run `quillway rekey --again` with the present keys. If it is not yours to end, remove %s", o.generation, o.from.Address(), o.path), err)
-		}
-		return
-	}
-	if len(o.transfers) > 0 {
-		for _, s := range c.standings { // any account's proof gives the date, so old takes cost no request each
-			if s.hasExpired(o.transfers[0]) {
-				return
-			}
-		}
-		c.client.KnowPocket(o.transfers[0].Pocket())
-	}
-	if c.isOpen(ctx, o.from, func(s *standing) bool { return s.mayConfirm(o) }) {
-		c.note(describeOpenOrder(o, c.standingOf(o.from)), c.proofs[o.from])
-	}
-}
-
-// note takes the failure, if there was one, to read what could have ended it.
-func (c *lastCheck) note(text string, unread error) {
-	if unread != nil {
-		text += fmt.Sprintf(" (it may have ended, but that cannot be read: %v)", unread)
-	}
-	c.open = append(c.open, text)
-}
-
-func describeOpenOrder(o keptOrder, s *standing) string {
-	expiry := ""
-	if o.transfers != nil {
-		expiry = "It expires " + describeExpiry(o.transfers[0])
-	}
-	expiry = cmp.Or(expiry, "Once it has expired, remove "+o.path)
-	switch {
-	case o.nonce < s.nonce && o.kind == ledger.Bulk:
-		return fmt.Sprintf("the order %s has begun, or may have. To close its other rows, run `quillway cancel %[1]s` on the machine that drafted it. %s", o.ID, expiry)
-	case o.from.IsPocket():
-		return fmt.Sprintf("the order %s can take from the pocket %s. To end it, have the takers submit another, such as that of `quillway pocket cancel`. %s", o.ID, o.from.Address(), expiry)
-	}
-	return fmt.Sprintf("the order %s (%s) can be confirmed until another transfer from %s has its nonce, %d. %s", o.ID, o.kind, o.from.Address(), o.nonce, expiry)
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -165,6 +167,22 @@ func TestCancelSucceedsOnlyIfNothingThatWasSignedCanTakeEffect(t *testing.T) {
 			return signed
 		}
 	}
+	// linked gives dev:1 the office's key, or a policy, as its spender.
+	linked := func(spender string, sign func(*office) inFlight) func(*office) inFlight {
+		return func(o *office) inFlight {
+			require.NoError(o, o.as("").run("rekey dev:1 --keep-master --spender "+spender))
+			o.offline("keys link maria " + ledger.KeyOf(ledger.DevKey(1)).Address() + " --spender " + spender)
+			return sign(o)
+		}
+	}
+	fromLink := func(line string) func(*office) inFlight {
+		return func(o *office) inFlight {
+			maria := o.as("maria --key dev:0")
+			require.NoError(o, maria.run("send dev:3 1 --ref paid"))
+			return direct(line)(maria)
+		}
+	}
+	cancelLink := func(o *office, _ inFlight) { require.NoError(o, o.as("maria").run("cancel --all --key dev:0")) }
 	// replacing ends an order with another that has its nonce.
 	replacing := func(line func(inFlight) string) func(*office, inFlight) {
 		return func(o *office, signed inFlight) {
@@ -198,19 +216,30 @@ func TestCancelSucceedsOnlyIfNothingThatWasSignedCanTakeEffect(t *testing.T) {
 			require.NoError(o, o.as("").run("rekey dev:0 --spender dev:7 --new-master dev:7 --order o"))
 			return inFlight{id: o.sign("rekey", "o"), release: func() { _ = o.as("dev:3").run("rekey submit o.signed") }}
 		}, "all id", keepKeys("dev:0")},
-		"an order":                   {drafted("dev:0", "send dev:1 5"), "all id", nil},
-		"an order for a later nonce": {drafted("dev:0", "send dev:1 5 --nonce 3"), "all id", nil},
-		"an order to freeze":         {drafted("dev:0", "freeze dev:1"), "all id", nil},
-		"an order to hold":           {drafted("dev:0", "pocket hold dev:3 10 --takers dev:1 --for 1h"), "all id", nil},
-		"another machine's order":    {elsewhere(drafted("dev:0", "send dev:1 5")), "all id", nil},
-		"the last release's order":   {byLastRelease(drafted("dev:0", "send dev:1 5")), "all id", nil},
-		"a payout":                   {payout, "all id ref", nil},
-		"another machine's payout":   {elsewhere(payout), "all id ref", nil},
-		"a take":                     {take, "all id", goHome},
-		"another machine's take":     {elsewhere(take), "all id", goHome},
-		"the last release's take":    {byLastRelease(take), "all id", goHome},
-		"a seizure":                  {drafted("", "seize dev:2 dev:3 5"), "all id seizer", seizeLess},
-		"the last release's seizure": {byLastRelease(drafted("", "seize dev:2 dev:3 5")), "id seizer", seizeLess},
+		"a policy's approval": {func(o *office) inFlight {
+			require.NoError(o, o.as("").run("rekey dev:1 --spender dev:1 --new-master seizer"))
+			require.NoError(o, o.as("").run("rekey dev:1 --spender dev:7 --master seizer --order o"))
+			return inFlight{id: o.sign("rekey", "o"), release: func() { _ = o.as("dev:3").run("rekey submit o.signed") }}
+		}, "all seizer", func(o *office, _ inFlight) {
+			require.NoError(o, o.run("rekey dev:1 --spender dev:1 --master seizer --key dev:0 --again"))
+		}},
+		"a link's payment":              {linked("dev:0", fromLink("send dev:3 5 --ref may")), "all", cancelLink},
+		"a link's payment with no ref":  {linked("dev:0", fromLink("send dev:3 5")), "all", cancelLink},
+		"a policy's payment for a link": {linked("seizer", fromLink("send dev:3 5 --ref may")), "all seizer", cancelLink},
+		"a policy's order for a link":   {linked("seizer", drafted("maria", "send dev:3 5")), "all seizer", cancelLink},
+		"an order":                      {drafted("dev:0", "send dev:1 5"), "all id", nil},
+		"an order for a later nonce":    {drafted("dev:0", "send dev:1 5 --nonce 3"), "all id", nil},
+		"an order to freeze":            {drafted("dev:0", "freeze dev:1"), "all id", nil},
+		"an order to hold":              {drafted("dev:0", "pocket hold dev:3 10 --takers dev:1 --for 1h"), "all id", nil},
+		"another machine's order":       {elsewhere(drafted("dev:0", "send dev:1 5")), "all id", nil},
+		"the last release's order":      {byLastRelease(drafted("dev:0", "send dev:1 5")), "all id", nil},
+		"a payout":                      {payout, "all id ref", nil},
+		"another machine's payout":      {elsewhere(payout), "all id ref", nil},
+		"a take":                        {take, "all id", goHome},
+		"another machine's take":        {elsewhere(take), "all id", goHome},
+		"the last release's take":       {byLastRelease(take), "all id", goHome},
+		"a seizure":                     {drafted("", "seize dev:2 dev:3 5"), "all id seizer", seizeLess},
+		"the last release's seizure":    {byLastRelease(drafted("", "seize dev:2 dev:3 5")), "id seizer", seizeLess},
 		"an order that is passed over": {func(o *office) inFlight {
 			signed := drafted("dev:0", "send dev:1 5 --nonce 2")(o)
 			require.NoError(o, o.run("send dev:1 5 --nonce 3 --order later"))
@@ -269,6 +298,98 @@ func TestCancelAsksNothingAboutWhatHasEndedOrIsAnothers(t *testing.T) {
 	require.Contains(t, o.said.String(), "0 of 0")
 	_, after := o.Account(ledger.KeyOf(ledger.DevKey(0)))
 	require.Equal(t, nonce, after, "it has paid no fee")
+}
+
+func TestCancelAllRefusesAKeyWithNoAccountAndNoRecord(t *testing.T) {
+	o := newOffice(t)
+	o.offline("keys new typo")
+	require.ErrorIs(t, o.as("typo").run("cancel --all"), errNothingOfItsOwn)
+	require.NoError(t, o.run("cancel --all"))
+}
+
+func TestCancelCallsNoRekeyRejectedWhoseChangeWasMade(t *testing.T) {
+	for name, then := range map[string]struct {
+		lines []string
+		want  string
+	}{
+		"by its payer":     {[]string{"rekey submit o.signed --from dev:3"}, "it is too late"},
+		"by a stranger":    {[]string{"rekey submit o.signed --from dev:2"}, "it is too late"},
+		"and then changed": {[]string{"rekey submit o.signed --from dev:2", "rekey dev:0 --spender dev:8 --master dev:7 --keep-master"}, "it may be too late"},
+	} {
+		for _, way := range []string{"id", "--all"} {
+			t.Run(name+", "+way, func(t *testing.T) {
+				o := newOffice(t).as("")
+				require.NoError(t, o.run("rekey dev:0 --spender dev:7 --new-master dev:7 --order o"))
+				o.sign("rekey", "o")
+				payer := o.as("dev:3")
+				payer.lose(func(lossy *office) error { return lossy.run("rekey submit o.signed") })
+				line := "cancel " + strings.Replace(way, "id", o.lastID(), 1)
+				for _, line := range then.lines {
+					require.NoError(t, o.run(line))
+				}
+				require.ErrorContains(t, payer.run(line), then.want)
+				require.NotRegexp(t, "rejected|1 of", o.said.String())
+			})
+		}
+	}
+}
+
+func TestAnOrderThatHasEndedFailsNoCosignersCancel(t *testing.T) {
+	var rows strings.Builder
+	for i := range ledger.MaxBulkRows + 3 {
+		fmt.Fprintf(&rows, "ANN,1,inv-%d\n", i)
+	}
+	for name, end := range map[string]func(*office){
+		"paid": func(o *office) {
+			require.NoError(o, o.as("").run("order submit o.signed"))
+			submitted, err := readKept(o.Genesis.ChainID())
+			require.NoError(o, err)
+			require.True(o, submitted[0].HasEnded)
+		},
+		"withdrawn": func(o *office) { require.NoError(o, o.as("board").run("cancel --all --key dev:1")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			o, clerks := newOffice(t), os.Getenv("QUILLWAY_HOME")
+			o.offline("keys policy board --needed 1 dev:0 dev:1")
+			require.NoError(t, o.run("send board 1000000"))
+			require.NoError(t, o.as("board").pay(rows.String(), "--ref may --order o"))
+			o.loseRecord()
+			o.sign("order", "o")
+			require.ErrorContains(t, o.run("cancel --all"), "NOT cancelled")
+			officers := os.Getenv("QUILLWAY_HOME")
+			t.Setenv("QUILLWAY_HOME", clerks)
+			end(o)
+			t.Setenv("QUILLWAY_HOME", officers)
+			require.NoError(t, o.run("cancel --all"))
+		})
+	}
+}
+
+func TestOnAPrivateNetworkAConfirmedOrderFailsNoCosignersCancel(t *testing.T) {
+	t.Parallel()
+	firm := withMoney(t, func(o *devnet.Options) { o.Private = true })
+	officer := newShell(t, firm.network)
+	officer.quillway(0, "keys new alice")
+	firm.quillway(0, "keys new bert")
+	firm.quillway(0, "keys policy board --needed 1 bert "+officer.address("alice"))
+	firm.quillway(0, "send board 50USD --from dev:20")
+	firm.quillway(0, "send dev:21 5USD --from board --order o")
+	officer.answersYes("order sign " + firm.dir + "/o --key alice --out " + firm.dir + "/signed")
+	require.Contains(t, officer.quillway(exitUndecided, "cancel --all --from alice"), "NOT cancelled")
+	firm.quillway(0, "order submit signed")
+	officer.quillway(0, "cancel --all --from alice")
+}
+
+func TestAnExpiredTakeOfTheLastReleaseFailsNoCancel(t *testing.T) {
+	if knownbug.Expect(t, "can take from the pocket") {
+		return
+	}
+	o := newOffice(t)
+	require.NoError(t, o.as("").run("pocket take "+o.hold("dev:1")+" 3 --order o --valid-for 1"))
+	require.NoError(t, os.RemoveAll(filepath.Join(os.Getenv("QUILLWAY_HOME"), "chains", o.Genesis.ChainID().String(), "orders")))
+	o.Seal()
+	o.Seal()
+	require.NoError(t, o.run("cancel --all"))
 }
 
 func TestCancelByIDClosesEveryRowOfAnOrderThatHasBegun(t *testing.T) {

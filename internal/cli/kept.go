@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -24,6 +25,13 @@ func keepOrder(order cosigned, record keyring.KeptOrder) (undo func(), _ error) 
 	}
 	record.ID, record.File = order.ID(), encodeOrder(order)
 	return ring.Keep(order.ChainID(), record)
+}
+
+// keepEnd records that all of an order's transfers are decided, since this machine may not be able to read that again.
+func keepEnd(order cosigned, outcomes []client.Outcome) {
+	if !slices.ContainsFunc(outcomes, isPending) {
+		_, _ = keepOrder(order, keyring.KeptOrder{HasEnded: true}) // without it, a cancellation only asks for more
+	}
 }
 
 // warnIfUnnoted does not stop the command, since anyone may draft or submit an order, even with no wallet.
@@ -81,7 +89,8 @@ type keptOrder struct {
 	kind  ledger.TransferKind
 	// transfers have no signatures. A change of keys has none, and nor has the note of an earlier release.
 	transfers  []ledger.Transfer
-	generation uint32 // that a change of keys begins
+	generation uint32        // that a change of keys begins
+	approver   ledger.Policy // of that change
 	path       string
 }
 
@@ -116,7 +125,7 @@ func readKept(chainID ledger.Hash) (orders []keptOrder, _ error) {
 // parse reports whether the file is the order that it was kept as.
 func (o *keptOrder) parse() bool {
 	if order, err := parseOrder(o.File); err == nil {
-		o.transfers = order.preview()
+		o.transfers, o.Keys = order.preview(), append(o.Keys, order.Signers()...)
 		o.from, o.nonce, o.kind = o.transfers[0].From(), o.transfers[0].SignedNonce(), o.transfers[0].Kind()
 		return order.ID() == o.ID
 	}
@@ -125,6 +134,7 @@ func (o *keptOrder) parse() bool {
 		return false
 	}
 	o.from, o.generation, o.kind = order.Change().Account, order.Change().Generation, ledger.Rekey
+	o.approver, o.Keys = order.Approver(), append(o.Keys, order.Signers()...)
 	return order.ID() == o.ID
 }
 

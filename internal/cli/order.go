@@ -345,6 +345,7 @@ It needs no key. An order is confirmed at most once, so running this again is sa
 			if err != nil {
 				return err
 			}
+			keepEnd(order, outcomes)
 			if len(outcomes) > 1 {
 				err = showExchange(cmd, f.asJSON, outcomes, known)
 			} else {

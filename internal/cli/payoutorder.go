@@ -192,6 +192,7 @@ func submitPayout(ctx context.Context, cmd *cobra.Command, c *client.Client, ord
 	if outcomes == nil || errors.Is(stopped, client.ErrNeedsPass) && !outcomes[0].Paid() { // it has sent nothing
 		return stopped
 	}
+	keepEnd(order, outcomes)
 	report := struct {
 		Paid     int   `json:"paid"`
 		Pending  int   `json:"pending"`

@@ -185,17 +185,21 @@ func (f *sendFlags) showIfInEffect(ctx context.Context, cmd *cobra.Command, c *c
 	if err != nil || keys.Generation != change.Generation || keys.Hidden {
 		return false, err
 	}
+	if isSo, err := areKeysOf(ctx, c, keys, change, approver); err != nil || !isSo {
+		return false, err
+	}
+	return true, f.showInEffect(ctx, cmd, c, change, keys.Height)
+}
+
+func areKeysOf(ctx context.Context, c *client.Client, keys client.Keys, change ledger.KeyChange, approver ledger.Policy) (bool, error) {
 	isSo, err := c.IsSpender(ctx, change.Account, keys, change.Spender)
 	if change.Master.IsZero() {
 		change.Master = approver
 	}
 	if isSo && !change.Master.IsZero() {
-		isSo, err = c.IsMaster(ctx, change.Account, keys, change.Master)
+		return c.IsMaster(ctx, change.Account, keys, change.Master)
 	}
-	if err != nil || !isSo {
-		return false, err
-	}
-	return true, f.showInEffect(ctx, cmd, c, change, keys.Height)
+	return isSo, err
 }
 
 // showInEffect is given the height of a block that proves it.

@@ -16,15 +16,17 @@ import (
 const (
 	keptFile       = "order"
 	keptPayoutFile = "payout"
+	keptEndFile    = "ended"
 )
 
 // A KeptOrder is the wallet's copy of an order or a change of keys that it has drafted, signed or submitted. Like a store's record,
 // it stays for good. Its files are only ever added, so no lock is needed.
 type KeptOrder struct {
-	ID     ledger.Hash
-	File   []byte       // as the wallet first saw it
-	Payout string       // the name of a payout that was drafted here
-	Keys   []ledger.Key // that have signed it here, or have paid to send it
+	ID       ledger.Hash
+	File     []byte       // as the wallet first saw it
+	Payout   string       // the name of a payout that was drafted here
+	Keys     []ledger.Key // that have signed it here, or have paid to send it
+	HasEnded bool         // as a proof has shown
 }
 
 func (k Keyring) chainPath(chainID ledger.Hash) string {
@@ -50,6 +52,9 @@ func (k Keyring) Keep(chainID ledger.Hash, order KeptOrder) (undo func(), err er
 	add(keptFile, order.File)
 	if order.Payout != "" {
 		add(keptPayoutFile, []byte(order.Payout))
+	}
+	if order.HasEnded {
+		add(keptEndFile, nil)
 	}
 	for _, key := range order.Keys {
 		add(key.Address(), nil)
@@ -86,6 +91,8 @@ func (o *KeptOrder) read(folder string) error {
 			o.Keys = append(o.Keys, key)
 		case names[i] == keptFile:
 			o.File, err = os.ReadFile(filepath.Join(folder, keptFile))
+		case names[i] == keptEndFile:
+			o.HasEnded = true
 		case names[i] == keptPayoutFile:
 			payout, err = os.ReadFile(filepath.Join(folder, keptPayoutFile))
 			o.Payout = string(payout)
