@@ -124,8 +124,13 @@ func (p *payer) payable(rows []placedOrder) (orders []Order) {
 func (p *payer) startAll(orders []Order, size int, decided func()) int {
 	for len(orders) > 0 && p.ctx.Err() == nil {
 		count, began := min(size, len(orders)), time.Now()
-		_ = p.fail(p.start(orders[:count], decided)) // which ends the loop
-		orders, size = orders[count:], nextSize(size, count, time.Since(began))
+		var isRefused atomic.Bool
+		_ = p.fail(p.start(orders[:count], func() { isRefused.Store(true) }, decided)) // which ends the loop
+		took := time.Since(began)
+		if isRefused.Load() { // the time went on a proof, which smaller batches would need more often
+			took = 0
+		}
+		orders, size = orders[count:], nextSize(size, count, took)
 	}
 	return size
 }
@@ -139,7 +144,7 @@ func nextSize(size, count int, took time.Duration) int {
 }
 
 // start returns once each order of a batch is signed, refused or claimed for, so that earlier orders have the first claim on the funds.
-func (p *payer) start(orders []Order, decided func()) error {
+func (p *payer) start(orders []Order, refused, decided func()) error {
 	if usesRefs, err := p.wallet.UsesRefs(p.ctx); !usesRefs {
 		return cmp.Or(err, client.ErrNoRefs)
 	}
@@ -149,7 +154,7 @@ func (p *payer) start(orders []Order, decided func()) error {
 	}
 	p.untilJudged(&p.paying, func(judged func()) {
 		defer forget()
-		if p.payNew(orders, judged) {
+		if p.payNew(orders, refused, judged) {
 			decided()
 		}
 	})

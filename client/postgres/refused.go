@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -37,10 +38,14 @@ func (l *line) join(ctx context.Context) (await, leave func()) {
 	}, leave
 }
 
-// payNew is pay for a batch that the wallet has not been given yet. It calls mayGoOn once later orders can do it no harm.
-func (p *payer) payNew(orders []Order, mayGoOn func()) (areDecided bool) {
+// payNew is pay for a batch that the wallet has not been given yet. It calls mayGoOn once later orders can do it no harm,
+// and before that refused, if the wallet refuses the batch.
+func (p *payer) payNew(orders []Order, refused, mayGoOn func()) (areDecided bool) {
 	wasAlone := p.refused.isEmpty()
 	outcomes, err := p.send(orders, mayGoOn)
+	if client.IsRefusal(err) {
+		refused()
+	}
 	if err == nil || p.endsAll(err) || len(orders) == 1 && (wasAlone || isOwnFault(err)) {
 		return p.payAfter(orders, outcomes, err, mayGoOn)
 	}

@@ -8,4 +8,4 @@ clerks-4. Found by a model that tested the fixes to e266838b and wrote none of t
 
 **Fix.** A gateway that has hung in the last 30 s is still asked, but gets a 32nd of that time. Refusals are judged aside. See [the design](../claims-and-bars-in-the-queue.md).
 
-**Test.** `TestAGatewayThatHangsIsWaitedForOnlyOnceBeforeARefusalForAFreeze`.
+**Test.** `TestAGatewayThatHangsIsWaitedForOnlyOnceBeforeARefusalForAFreeze`, and its twin in `frozenword.test.ts`.

@@ -8,4 +8,4 @@ clerks-9. Found by a model that tested the fixes to e266838b and wrote none of t
 
 **Fix.** Both use one test. See [the design](../claims-and-bars-in-the-queue.md).
 
-**Test.** `TestNoCloseIsPayableFromTheFundsOfAPaymentThatNoCallIsWaitingFor`.
+**Test.** `TestNoCloseIsPayableFromTheFundsOfAPaymentThatNoCallIsWaitingFor`, and its twin in `retries.test.ts`.

@@ -73,7 +73,7 @@ func TestAFreezeAndASoundOrderPassOrdersThatAreBeingRefused(t *testing.T) {
 		p.place(append(payroll, postgres.Order{Ref: "freeze", Kind: ledger.Freeze, To: dev(9)}))
 		w := p.startTwinAt(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 			if strings.HasSuffix(request.URL.Path, dev(payer).String()) {
-				time.Sleep(100 * time.Millisecond)
+				time.Sleep(300 * time.Millisecond) // so long that a payer which took it for the time of a signature would keep to batches of one
 			}
 			p.ServeHTTP(w, request)
 		}), language)

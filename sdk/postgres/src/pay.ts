@@ -6,6 +6,7 @@ import {
   ConflictError,
   ForeignStoreError,
   FundsInUseError,
+  isRefusal,
   NoRefsError,
   reached,
   type RefOutcome,
@@ -171,9 +172,13 @@ export async function payFromQueue(
     await Promise.all([first, pay(orders.slice(half), judged)]);
   }
 
-  /** `pay` for a batch that the wallet has not been given yet. It calls `mayGoOn` once later orders can do it no harm. */
-  async function payNew(orders: Order[], mayGoOn: () => void): Promise<boolean> {
+  /**
+   * `pay` for a batch that the wallet has not been given yet. It calls `mayGoOn` once later orders can do it no harm, and
+   * before that `onRefusal`, if the wallet refuses the batch.
+   */
+  async function payNew(orders: Order[], onRefusal: () => void, mayGoOn: () => void): Promise<boolean> {
     const [wasAlone, sent] = [refused.isEmpty, sendOnce(orders, mayGoOn)];
+    sent.catch((error) => isRefusal(error) && onRefusal());
     const mustWait = await sent.then(
       () => false,
       (error) => !signal.aborted && !stopsEveryOrder(error) && (orders.length > 1 || !(wasAlone || isOwnFault(error))),
@@ -194,12 +199,12 @@ export async function payFromQueue(
   }
 
   /** Resolves once each order is signed, refused or claimed for, so that earlier ones have the first claim on the funds. */
-  async function start(orders: Order[], decided?: () => void): Promise<void> {
+  async function start(orders: Order[], onRefusal: () => void, decided?: () => void): Promise<void> {
     if (!(await wallet.usesRefs({ signal }))) throw new NoRefsError();
     const refs = orders.map(({ ref }) => ref);
     const { forget } = await store.remember(refs, chainId);
     await new Promise<void>((judged) => {
-      payNew(orders, judged)
+      payNew(orders, onRefusal, judged)
         .then((areDecided) => areDecided && decided?.())
         .then(forget, (error) => store.end(error))
         .finally(judged);
@@ -216,8 +221,10 @@ export async function payFromQueue(
     }
     while (orders.length > 0 && !signal.aborted) {
       const [batch, began] = [orders.splice(0, size), performance.now()];
-      await start(batch, decided);
-      size = nextSize(size, batch.length, performance.now() - began);
+      let isRefused = false;
+      await start(batch, () => (isRefused = true), decided);
+      // A refusal's time goes on a proof, which smaller batches would need more often.
+      size = nextSize(size, batch.length, isRefused ? 0 : performance.now() - began);
     }
     return size;
   }

@@ -17,6 +17,7 @@ import {
   OmissionError,
   type Outcome,
   PrivateKey,
+  reached,
   toHex,
 } from "../src/index.js";
 import { Prover } from "../src/prover.js";
@@ -87,7 +88,8 @@ let payers = 0;
 /** Pays an account these amounts, each in a block of its own, and returns the outcomes. */
 async function pay(to: string, ...amounts: bigint[]) {
   const [wallet, paid] = [honest.wallet(PrivateKey.dev(payers++)), [] as Outcome[]];
-  for (const amount of amounts) paid.push(await wallet.send({ to, amount }));
+  for (const amount of amounts) paid.push(await wallet.send({ to, amount }, { timeoutMs: PATIENCE_MS }));
+  for (const { status } of paid) assert.ok(reached(status), status);
   return paid.map(({ height, timeMs }) => ({ height: height!, timeMs: timeMs! }));
 }
 

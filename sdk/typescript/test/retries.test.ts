@@ -5,6 +5,7 @@ import { after, describe, it } from "node:test";
 
 import { Clock } from "../src/clock.js";
 import {
+  FundsInUseError,
   InvalidPaymentError,
   type Outcome,
   type Payment,
@@ -96,6 +97,11 @@ describe("a wallet", { concurrency: 4 }, () => {
     const hold = { kind: "hold", pocket, amount: 5n, holdSeconds: 3600 } as const;
     await Promise.all([wallet.sendAll([hold, hold], patient), wallet.send(hold, patient)]);
     assert.equal(await feesPaid(me, 15n), 6n * FEE + 2n * RESERVE);
+  });
+
+  promise("calls no close payable from the funds of a payment that no call is waiting for", async (me, to) => {
+    const { wallet } = await afterLostPost(me, { ref: "all", to, amount: OPENING - RESERVE - FEE });
+    await assert.rejects(wallet.checkCloses(1, patient), FundsInUseError);
   });
 
   for (const ref of [undefined, "hold"])
