@@ -366,8 +366,8 @@ describe("a client", () => {
       devnet.sign(me, { to, amount: 2n, nonce: 0 }),
     ];
     const [confirmed, receipt] = [{ status: "final", height: paid.height }, toHex(paid.receipt!.bytes)];
-    const statuses = async (results: object[], more: Record<string, unknown>) => {
-      const { client, signal } = tricked(saying({ "/batch": { results }, ...more }), 2);
+    const statuses = async (results: object[], more: Record<string, unknown>, listed: string[] = gateways) => {
+      const { client, signal } = tricked(saying({ "/batch": { results }, ...more }), 2, listed);
       return (await client.submit([paid.transfer, open], { signal })).map(
         (outcome) => reached(outcome.status) || outcome.status,
       );
@@ -383,10 +383,9 @@ describe("a client", () => {
       [true, "pending"],
     );
     const history = { transfers: [{ transfer: rival.hex, height: paid.height }] };
-    assert.deepEqual(await statuses([{ status: "rejected" }, { code: "expired" }], { "/transfers": history }), [
-      "pending",
-      "pending",
-    ]);
+    // A read that is late would go to an honest gateway too, which proves that the first is paid.
+    const results = [{ status: "rejected" }, { code: "expired" }];
+    assert.deepEqual(await statuses(results, { "/transfers": history }, [gateways[0]!]), ["pending", "pending"]);
   });
 
   promise("believes no false or stale balance", async (me, to) => {
