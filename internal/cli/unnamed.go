@@ -52,11 +52,22 @@ func (f *sendFlags) unnamedOrderOf(ctx context.Context, p *payer, payment client
 		return nil, fmt.Errorf("an earlier run may have made an equal payment, and did not see it to its end, so this could be a retry or a second payment. Nothing was sent. "+
 			"To pay anew, add a new --ref. To follow the earlier one, add --ref %s; once that has finished, this question is not asked again", last.Ref)
 	}
-	order.ref, err = p.folder.InventRef(order.mark, minter{p, ctx})
+	order.ref, err = p.folder.InventRef(order.mark, notedMinter{minter{p, ctx}, last})
 	if err == nil && (last == nil || !last.IsPaid) { // in case this run is killed
 		err = order.end(client.Outcome{Status: client.Pending}, f.wait)
 	}
 	return order, err
+}
+
+// A notedMinter also knows the ref that an order's ending names. A minted ref's checksum holds only on its own network, so after a
+// refounding only that second copy shows it to be whole.
+type notedMinter struct {
+	minter
+	last *keyring.Ending
+}
+
+func (m notedMinter) IsNewRef(text string) bool {
+	return m.minter.IsNewRef(text) || m.last != nil && !m.last.At.IsZero() && m.last.Ref == text
 }
 
 // isRetry reports whether a command plainly carries on the last: it is the same and comes soon, or that payment is still not made.

@@ -3,7 +3,9 @@ package once_test
 import (
 	"context"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -53,4 +55,44 @@ func TestOnARefoundedNetworkAWholeRecordGoesOnAndAnOldOrEmptyOneStops(t *testing
 	var account api.Account
 	second.get("/v1/accounts/"+dev(0).String(), &account)
 	require.Equal(t, []uint64{1000 - 100 - 30, 4}, []uint64{account.Balance, account.Nonce})
+}
+
+func TestAnUnfinishedPaymentWithNoRefIsMadeOnceAfterARefounding(t *testing.T) {
+	devnettest.Program(t)
+	t.Parallel()
+	home, balances := t.TempDir(), filepath.Join(t.TempDir(), "balances.csv")
+	require.NoError(t, os.WriteFile(balances, []byte(dev(0).Address()+",1000\n"), 0o600))
+	const paid, unpaid = "send dev:1 100 --from dev:0", "send dev:1 7 --from dev:0"
+
+	first, network := found(t, balances)
+	killAtPost := func(line string, isPassedOn bool) {
+		doomed, kill := context.WithCancel(first.ctx)
+		defer kill()
+		killer := first.front(func(_ http.ResponseWriter, request *http.Request) bool {
+			var batch api.BatchRequest
+			if request.Method != http.MethodPost {
+				return false
+			} else if json.NewDecoder(request.Body).Decode(&batch) == nil && isPassedOn {
+				first.replay(batch.Transfers)
+			}
+			kill()
+			<-request.Context().Done()
+			return true
+		})
+		require.Error(t, first.command(doomed, home, line+" --gateways "+killer).Run())
+	}
+	killAtPost(paid, true)
+	for account := new(api.Account); account.Nonce == 0; first.awaitBlocks(1) {
+		first.get("/v1/accounts/"+dev(0).String(), account)
+	}
+	first.run(0, home, "send dev:1 1 --from dev:0 --ref last") // which makes the book whole
+	killAtPost(unpaid, false)
+	network.StopNodes()
+
+	second, _ := found(t, devnettest.LastBalances(t, network.NodeDirs, ""))
+	second.run(0, home, paid)
+	second.run(0, home, unpaid)
+	var account api.Account
+	second.get("/v1/accounts/"+dev(1).String(), &account)
+	require.EqualValues(t, 100+1+7, account.Balance)
 }
