@@ -63,7 +63,7 @@ func hashOfName(name string) []byte {
 //
 // The name tells the refunds of one payment apart, and may be empty for one of them. For a name that has been paid or rejected it
 // returns that payment again, so both calls can be repeated. If another refund gets in between them, Send returns ErrRefReused, and
-// both should be.
+// both should be. It refuses a new refund whose name has been closed as a ref, as `quillway cancel --ref` does.
 //
 // A close that does not say which refund it rejected, such as an earlier release's, may have rejected this one. The error then gives
 // a word to put in the name of each later refund, which shows that the name is newer than the close.
@@ -99,6 +99,9 @@ func (w *Wallet) NewRefund(ctx context.Context, id ledger.Hash, amount uint64, n
 			return Payment{}, fmt.Errorf("the close %s has rejected a refund of this payment, and does not say which, so it may be this one. "+
 				"To pay a new refund, give it a name that has %s in it", nameless, nameless.Short())
 		case earlier == nil:
+			if err := w.refuseClosedName(ctx, refund, name); err != nil {
+				return Payment{}, err
+			}
 			w.noteRefund(refund)
 			return refund, nil
 		case bytes.Equal(earlier.Transfer.Memo(), refund.Memo) && earlier.Transfer.Amount() != refund.Amount:
@@ -118,6 +121,29 @@ func (w *Wallet) NewRefund(ctx context.Context, id ledger.Hash, amount uint64, n
 			rejected = refund
 		}
 	}
+}
+
+// refuseClosedName fails if a refund is new to this wallet, and its name has been closed as a ref. That goes by what the book lacks,
+// so the signers must first say which block is the newest.
+func (w *Wallet) refuseClosedName(ctx context.Context, refund Payment, name string) error {
+	w.mu.Lock()
+	signed, err := w.find(refund.Ref)
+	w.mu.Unlock()
+	if err != nil || name == "" || signed != nil && bytes.Equal(signed.Memo(), refund.Memo) {
+		return err
+	}
+	if _, err := w.client.Present(ctx); err != nil {
+		return err
+	} else if err := w.CheckStore(ctx); err != nil && !isStoreBehind(err) { // for which Send stops
+		return err
+	}
+	_, entries, err := w.findInBook(ctx, []ledger.Ref{ledger.NamedRef(w.key, name)})
+	if len(entries) == 0 || !entries[0].Transfer.IsClose() {
+		return err
+	} else if _, wasPaid := PaidEarlier(entries[0].Transfer); wasPaid {
+		return nil
+	}
+	return fmt.Errorf("the name %q was cancelled, so nothing more is paid under it. Nothing was sent. To pay anew, use another name", name)
 }
 
 func refundRef(id ledger.Hash, number int) string { return fmt.Sprintf("refund/%s/%d", id, number) }

@@ -57,6 +57,20 @@ func TestARefundThatWasRejectedStaysSoAndRejectsNoOther(t *testing.T) {
 	}
 }
 
+func TestNoRefundIsMadeUnderANameThatWasCancelled(t *testing.T) {
+	withRefs(t, func(r *rig) {
+		id, unaware := r.deposit(100), r.empty()
+		r.pays(unaware, r.refund(unaware, id, "saucer"))
+		must(r.empty().CloseRefs(r.minute(), client.ReasonCancelled, "cup", "saucer"))
+		for _, wallet := range []*client.Wallet{unaware, r.empty()} {
+			_, err := wallet.NewRefund(r.minute(), id, 30, "cup")
+			require.ErrorContains(r, err, `the name "cup" was cancelled`)
+			r.pays(wallet, r.refund(wallet, id, "saucer")) // it was paid before
+		}
+		r.pays(unaware, r.refund(unaware, id, "pot"))
+	})
+}
+
 func TestNoRefundPassesACloseThatMayBeItsOwnUnasked(t *testing.T) {
 	withRefs(t, func(r *rig) {
 		id := r.deposit(100)

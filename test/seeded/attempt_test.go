@@ -118,10 +118,12 @@ type result struct {
 	outcome        // empty unless it was printed whole
 	source  string // names the command in the firm's log
 	exit    int    // -1 if it was killed
-	posted  []ledger.Hash
 }
 
-const exitRejected = 3
+const (
+	exitRefused  = 1 // it has signed and sent nothing
+	exitRejected = 3
+)
 
 func (r result) isDecided() bool { return r.exit == 0 || r.exit == exitRejected }
 
@@ -129,10 +131,10 @@ func (r result) isDecided() bool { return r.exit == 0 || r.exit == exitRejected 
 func (a attempt) run(format string, args ...any) (r result) {
 	line := fmt.Sprintf(format, args...)
 	var output string
-	r.posted = a.suffer(func(signalled context.Context, gateways []string) {
+	posted := a.suffer(func(signalled context.Context, gateways []string) {
 		output, r.source, r.exit = a.execute(signalled, line, "--json", "--timeout", a.mishap.patience().String(), "--gateways", strings.Join(gateways, ","))
 	})
-	a.memory.add(r.posted...)
+	a.memory.add(posted...)
 	if json.NewDecoder(strings.NewReader(output)).Decode(&r.outcome) != nil {
 		r.outcome = outcome{}
 	}

@@ -184,17 +184,18 @@ func refunds(f *firm, name string) *errand {
 	refund := func(a attempt, i int) (isDecided bool) {
 		if isByLibraryToo && chance(a.random, 50) {
 			return a.call("NewRefund of "+names[i].name, parts[i:], func(ctx context.Context, w *client.Wallet) ([]client.Outcome, error) {
+				done := names[i].begin(new(memory), 1) // the command knows nothing of a program's store
 				payment, err := w.NewRefund(ctx, id, parts[i].amount, names[i].name)
-				if err != nil {
+				if done(err == nil); err != nil {
 					return nil, err
 				}
 				payment.Expires = expiry
 				return w.SendAll(ctx, []client.Payment{payment}, client.Options{})
 			})
 		}
-		done := names[i].begin(a, 1)
+		done := names[i].begin(a.memory, 1)
 		r := a.believe(a.run("refund %s %s --from %s --ref %s %s", id, money(parts[i].amount), a.fromInCurrency(), names[i].name, expiryFlag), parts[i])
-		done(len(r.posted) > 0)
+		done(r.exit != exitRefused)
 		return r.isDecided()
 	}
 	return &errand{

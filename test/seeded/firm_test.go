@@ -186,6 +186,9 @@ func (f *firm) cancel(e *errand) {
 	}
 	e.cancel(a)
 	acting.Wait()
+	if chance(f.random, 50) { // a machine that may not have heard of it, and whose gateway would rather not tell
+		e.order(attempt{pick(f.random, f.machines), mishap{trick: stale, lasts: f.random.Int32N(8), age: f.random.Float64()}, f.fork()})
+	}
 }
 
 // finishErrands orders every errand again with no mishap, on one machine after another until one has an answer. Whatever the gateways

@@ -102,12 +102,12 @@ func payout(f *firm, name string) *errand {
 			if isApproved {
 				drafts.submitAnyAgain(a)
 			}
-			done := closable.begin(a, len(copied))
+			done := closable.begin(a.memory, len(copied))
 			if isApproved && chance(a.random, 70) {
 				return drafts.payFile(a, copied, hasRefs, fileFlags)
 			}
 			r := a.sendFile(copied, hasRefs, fileFlags+" "+expiryFlag)
-			done(len(r.posted) > 0)
+			done(r.exit != exitRefused)
 			return r.isDecided()
 		},
 		cancel: func(a attempt) { closable.cancel(a, func() []terms { return termsOf(rows) }) },
@@ -119,7 +119,7 @@ func payout(f *firm, name string) *errand {
 }
 
 // A closable is the name of a payout or a refund. Once `cancel --ref` has exited with 0, nothing is paid under it. The one exception
-// is a known issue: rows that another machine had signed by then, and that a gateway or an order file holds.
+// is a known issue: rows that another machine may have signed by then.
 type closable struct {
 	name string
 	mu   sync.Mutex
@@ -128,19 +128,19 @@ type closable struct {
 
 type namedRun struct {
 	by   *memory
-	rows int // the first so many, which it may have let out
+	rows int // the first so many, which it may have signed
 }
 
-// begin notes a run. One that is never said to be done is taken to have let its rows out.
-func (c *closable) begin(a attempt, rows int) (done func(hasLetOut bool)) {
+// begin notes a run. One that is never said to be done is taken to have signed its rows.
+func (c *closable) begin(by *memory, rows int) (done func(mayHaveSigned bool)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	run := &namedRun{a.memory, rows}
+	run := &namedRun{by, rows}
 	c.runs = append(c.runs, run)
-	return func(hasLetOut bool) {
+	return func(mayHaveSigned bool) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if !hasLetOut {
+		if !mayHaveSigned {
 			run.rows = 0
 		}
 	}

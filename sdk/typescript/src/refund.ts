@@ -11,7 +11,7 @@ import { type Payment, RefReusedError } from "./payment.js";
 import { namedRef } from "./ref.js";
 import { MARK, NAME_BYTES, refundNameIn, splitClose } from "./refundmemo.js";
 import type { Transfer } from "./transfer.js";
-import { winnerOf } from "./use.js";
+import { paidEarlier, winnerOf } from "./use.js";
 
 export { refundedId } from "./refundmemo.js";
 
@@ -84,6 +84,17 @@ async function userOf(payer: Payer, text: string, signal: AbortSignal) {
   return entries[0] ?? (await winnerOf(payer.prover, payer.address, ref, "search", signal));
 }
 
+/** This goes by what the book lacks, so the signers must first say which block is the newest. */
+async function refuseClosedName(payer: Payer, name: string, advanceBook: () => Promise<unknown>, signal: AbortSignal) {
+  await payer.prover.present.header(signal);
+  await advanceBook();
+  const use = (await payer.findInBook([namedRef(payer.address, name)], signal)).entries[0]?.transfer;
+  demand(
+    !use?.isClose || paidEarlier(use) !== undefined,
+    `the name "${name}" was cancelled, so nothing more is paid under it. To pay anew, use another name`,
+  );
+}
+
 export async function newRefund(
   payer: Payer,
   drafted: Map<string, string | undefined>,
@@ -117,6 +128,8 @@ export async function newRefund(
         name.includes(word),
         `the close ${nameless} has rejected a refund of this payment, and does not say which, so it may be this one. To pay a new refund, give it a name that has ${word} in it`,
       );
+      const isSigned = refundNameIn((await store.find(refund.ref))?.memo) === refundNameIn(memo);
+      if (name !== "" && !isSigned) await refuseClosedName(payer, name, advanceBook, signal);
       remember(drafted, refund);
       return refund;
     }

@@ -91,6 +91,17 @@ describe("a shop", { timeout: 3 * PATIENCE_MS }, () => {
     assert.ok(reached((await send(await draft(`lid ${nameless!.rival!.slice(0, 8)}`))).status));
   });
 
+  it("makes no refund under a name that the command has cancelled", async () => {
+    const [client, owner] = [devnet.connect(), PrivateKey.dev(47)];
+    const { id } = await client.wallet(PrivateKey.dev(46)).send({ to: owner.address, amount: 900n }, patiently);
+    const shop = client.wallet(owner);
+    const draft = (name: string) => shop.newRefund(id, { amount: 100n, name, ...patiently });
+    assert.ok(reached((await shop.send(await draft("saucer"), patiently)).status));
+    await quillway("cancel", "--ref", "cup", "--from", "dev:47");
+    await assert.rejects(draft("cup"), /the name "cup" was cancelled/);
+    assert.ok(reached((await shop.send(await draft("pot"), patiently)).status));
+  });
+
   it("refunds a pocket's home, and no more than it took, even after Go has refunded some", async () => {
     const [client, home, owner] = [devnet.connect(), PrivateKey.dev(40), PrivateKey.dev(41)];
     const pocket = new Pocket({ home: home.address, payee: owner.address, takers: Policy.of(1, [owner.publicKey]) });
