@@ -57,6 +57,7 @@ type payer struct {
 	// earlier is the account on the network that this one was refounded from, whose record the store has taken over.
 	earlier                 keyring.Account
 	sharesKey, isBeforeRefs bool
+	hasSeenPresent          bool   // see presentAccount
 	unreached               error  // why proveAccount failed
 	provenBalance           uint64 // or else what it found
 	// These narrow what signedElsewhere looks at.

@@ -310,3 +310,27 @@ func TestACancellationThatIsSentInAnOutageWins(t *testing.T) {
 	require.Equal(t, []any{client.Rejected, client.ReasonCancelled}, []any{outcome.Status, outcome.Reason})
 	require.Len(t, r.confirmed()[refOf(1)], 1)
 }
+
+func TestAGatewayThatRepeatsOldProofsHasNoCancelledPayoutPaid(t *testing.T) {
+	r := newRig(t, devnet.Options{Signers: 1})
+	r.awaitBlocks(1)
+	oldProofs := map[string][]byte{}
+	for _, path := range []string{"/v1/settings", "/v1/accounts/" + dev(0).String()} {
+		oldProofs[path] = must(web.Fetch(r.ctx, r.gateways[0]+path+"?proof=true", nil))
+	}
+	r.run(0, t.TempDir(), "cancel --ref may --from dev:0")
+
+	var lies atomic.Int32
+	liar := r.front(func(w http.ResponseWriter, request *http.Request) bool {
+		proof := oldProofs[request.URL.Path]
+		isLie := proof != nil && lies.Add(1) <= 5 // enough for the reads that come before a payment
+		if isLie {
+			_, _ = w.Write(proof)
+		}
+		return isLie
+	})
+	home := t.TempDir()
+	r.write(home, "pay.csv", "to,amount\n"+dev(1).Address()+",5\n")
+	require.Contains(t, r.run(1, home, "send --csv pay.csv --ref may --from dev:0 --gateways "+liar), "was cancelled")
+	require.Len(t, r.confirmed(), 1)
+}

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
@@ -115,9 +116,10 @@ type outcome struct {
 
 // A result is all that the user of a command sees.
 type result struct {
-	outcome        // empty unless it was printed whole
-	source  string // names the command in the firm's log
-	exit    int    // -1 if it was killed
+	outcome           // empty unless it was printed whole
+	source     string // names the command in the firm's log
+	exit       int    // -1 if it was killed
+	complaints string
 }
 
 const (
@@ -130,21 +132,17 @@ func (r result) isDecided() bool { return r.exit == 0 || r.exit == exitRejected 
 // run runs a command that uses the network.
 func (a attempt) run(format string, args ...any) (r result) {
 	line := fmt.Sprintf(format, args...)
-	var output string
 	posted := a.suffer(func(signalled context.Context, gateways []string) {
-		output, r.source, r.exit = a.execute(signalled, line, "--json", "--timeout", a.mishap.patience().String(), "--gateways", strings.Join(gateways, ","))
+		r = a.execute(signalled, line, "--json", "--timeout", a.mishap.patience().String(), "--gateways", strings.Join(gateways, ","))
 	})
 	a.memory.add(posted...)
-	if json.NewDecoder(strings.NewReader(output)).Decode(&r.outcome) != nil {
-		r.outcome = outcome{}
-	}
 	return r
 }
 
 // neverRight matches a crash, a command that this test has mistyped, and a file that is called damaged though nothing has damaged it.
 var neverRight = regexp.MustCompile(`\ngoroutine |unknown (flag|command)|\.refs/\w+ is damaged`)
 
-func (a attempt) execute(signalled context.Context, line string, flags ...string) (output, source string, exit int) {
+func (a attempt) execute(signalled context.Context, line string, flags ...string) (r result) {
 	command, stdout, stderr := exec.Command(a.program, append(strings.Fields(line), flags...)...), new(strings.Builder), new(strings.Builder)
 	command.Dir, command.Env = a.dir, []string{"HOME=" + a.home, "QUILLWAY_GENESIS=" + a.network.genesisFile}
 	command.Stdout, command.Stderr = stdout, stderr
@@ -152,12 +150,15 @@ func (a attempt) execute(signalled context.Context, line string, flags ...string
 	require.NoError(a.t, child.Start(command))
 	defer context.AfterFunc(signalled, func() { _ = command.Process.Signal(cmp.Or(a.mishap.signal, os.Kill)) })()
 	_ = command.Wait() // its exit status says the same
-	exit = command.ProcessState.ExitCode()
-	source = a.report(began, fmt.Sprintf("`%s`, exit %d", line, exit), stdout.String()+stderr.String())
-	if neverRight.MatchString(stderr.String()) {
-		a.t.Errorf("%s: %s", source, stderr)
+	r.exit, r.complaints = command.ProcessState.ExitCode(), stderr.String()
+	r.source = a.report(began, fmt.Sprintf("`%s`, exit %d", line, r.exit), stdout.String()+r.complaints)
+	if neverRight.MatchString(r.complaints) {
+		a.t.Errorf("%s: %s", r.source, r.complaints)
 	}
-	return stdout.String(), source, exit
+	if printed := []byte(stdout.String()); json.Valid(printed) {
+		assert.NoError(a.t, json.Unmarshal(printed, &r.outcome), r.source)
+	}
+	return r
 }
 
 // call has the machine's program open its store and use the library. A signal ends the call's context.

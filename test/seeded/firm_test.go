@@ -87,8 +87,8 @@ func (w *world) newFirm(seed, number uint64) *firm {
 		m := &machine{firm: f, name: name, home: filepath.Join(f.dir, name), memory: new(memory)}
 		require.NoError(w.t, os.Mkdir(m.home, 0o700))
 		if isCosigned {
-			_, source, exit := attempt{machine: m}.execute(w.ctx, fmt.Sprintf("keys policy firm --needed 2 dev:%d dev:%d", number, second))
-			require.Zero(w.t, exit, source)
+			r := attempt{machine: m}.execute(w.ctx, fmt.Sprintf("keys policy firm --needed 2 dev:%d dev:%d", number, second))
+			require.Zero(w.t, r.exit, r.complaints)
 		}
 		m.backUp()
 		f.machines = append(f.machines, m)
@@ -136,8 +136,14 @@ func (f *firm) play(steps int) {
 				e.edit()
 			}
 			f.order(e)
-		case roll < 73:
+		case roll < 68:
 			f.cancel(f.recentErrand())
+		case roll < 73:
+			e := f.newErrand()
+			if chance(f.random, 60) {
+				e.order(attempt{e.usual, mishap{trick: withholds}, f.fork()})
+			}
+			f.cancel(e)
 		case roll < 76:
 			f.attempt(f.errands[len(f.errands)-1]).cancelAll()
 		case roll < 84:

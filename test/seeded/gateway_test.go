@@ -70,7 +70,7 @@ type front struct {
 }
 
 var (
-	readsThePresent = regexp.MustCompile(`^/v1/(present|status|accounts/[^/]+(/refs/.+)?)$`)
+	readsThePresent = regexp.MustCompile(`^/v1/(present|status|settings|accounts/[^/]+(/refs/.+)?)$`)
 	looksUp         = regexp.MustCompile(`^/v1/(transfers/.+|accounts/[^/]+/refs/.+)$`)
 )
 

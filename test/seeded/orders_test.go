@@ -28,8 +28,8 @@ func (a attempt) draft(what string) (*signedOrder, result) {
 	a.memory.add(order.id)
 	for _, key := range a.owner.keys {
 		signer, copied := attempt{machine: pick(a.random, a.machines)}, fmt.Sprint(dir, "/", key)
-		if _, _, exit := signer.execute(a.ctx, fmt.Sprintf("order sign %s/draft --id %s --key dev:%d --out %s", dir, order.id, key, copied)); exit != 0 {
-			return nil, result{exit: exit}
+		if r := signer.execute(a.ctx, fmt.Sprintf("order sign %s/draft --id %s --key dev:%d --out %s", dir, order.id, key, copied)); r.exit != 0 {
+			return nil, r
 		}
 		signer.memory.add(order.id)
 		order.files += " " + copied

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/stretchr/testify/require"
@@ -149,14 +150,15 @@ func (c *closable) begin(by *memory, rows int) (done func(mayHaveSigned bool)) {
 // cancel takes a function, since the claim covers rows that are added later.
 func (c *closable) cancel(a attempt, rows func() []terms) {
 	r := a.run("cancel --ref %s --from %s", c.name, a.from)
-	if a.believeList(r); r.exit != 0 {
+	isTooLate := strings.Contains(r.complaints, "too late for the payments above") // the name is closed all the same
+	if a.believeList(r); r.exit != 0 && !isTooLate {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	excused := 0
 	for _, run := range c.runs {
-		if run.by != a.memory {
+		if run.by != a.memory || isTooLate {
 			excused = max(excused, run.rows)
 		}
 	}
