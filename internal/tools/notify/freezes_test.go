@@ -58,3 +58,35 @@ func TestNoFreezeOrUnfreezeOvertakesAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestNoUnfreezeIsTriedAheadOfAFreezeThatWaitsBehindARefusedPayment(t *testing.T) {
+	f := newFirm(t)
+	f.SetCurrencies(func(list ledger.Currencies) ledger.Currencies {
+		list[0].Code, list[0].Freezer = "USD", dev(0)
+		return list
+	})
+	var heard []client.ActivityType
+	hasFailed := false
+	f.play(answering(http.StatusBadRequest, func(_ *http.Request, p payload) bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if p.Type == client.PaymentReceived {
+			return true
+		} else if p.Type == client.AccountFrozen && !hasFailed {
+			hasFailed = true
+			return true
+		}
+		heard = append(heard, p.Type)
+		return false
+	}))
+	f.pay([]uint64{1}, 1)
+	for _, kind := range []ledger.TransferKind{ledger.Freeze, ledger.Unfreeze} {
+		f.Seal(ledger.Payment{Kind: kind, To: dev(1), Nonce: f.nonce}.Sign(f.Genesis.ChainID(), ledger.DevKey(0)))
+		f.nonce++
+	}
+	f.start()
+	f.await(func() bool { return slices.Contains(heard, client.AccountUnfrozen) })
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	require.Equal(t, []client.ActivityType{client.AccountFrozen, client.AccountUnfrozen}, slices.Compact(heard))
+}

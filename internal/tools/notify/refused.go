@@ -118,19 +118,28 @@ func (c *courier) takesALater(ctx context.Context, v *visit, at place, url strin
 	if behind == 0 {
 		return false, nil
 	}
-	var later []byte
-	if i := v.probes % behind; i < uint64(len(pieces)) {
-		later = pieces[i]
-	} else {
-		var err error
-		if later, err = c.queue.message(at.holder, at.number+1+i-uint64(len(pieces))); err != nil {
-			return false, err
+	nth := func(i uint64) ([]byte, error) {
+		if i < uint64(len(pieces)) {
+			return pieces[i], nil
 		}
+		return c.queue.message(at.holder, at.number+1+i-uint64(len(pieces)))
+	}
+	skipped := v.probes % behind
+	later, err := nth(skipped)
+	if err != nil {
+		return false, err
 	}
 	v.probes++
 	v.isGone = v.isGone && v.probes >= min(behind, patience)
 	if _, mustJoin, err := c.asideLineFor(at.holder, later); err != nil || mustJoin || setsFreeze(later) && setsFreeze(refused) {
 		return false, err
+	}
+	if setsFreeze(later) {
+		for i := range skipped {
+			if earlier, err := nth(i); err != nil || setsFreeze(earlier) {
+				return false, err
+			}
+		}
 	}
 	// An earlier release kept all of an account's holders in one line, and this url must get nothing of another's.
 	return refIn(later) == refIn(refused) && c.send(ctx, v, url, at.account, later).isTaken(), nil
