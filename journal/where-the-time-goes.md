@@ -375,3 +375,31 @@ With the other eight, the p99 was 2.61 s through a reorg, 4.86 s through two blo
 ## The eighth run: a bound on censors, and gateways that answer as they open
 
 **The questions, written before the run.** [A censor now has under 8 s](bugs/bug-e266838b-K33.md), which can cost an honest producer its turn while it works a long backlog off. Do the scenes with a backlog suffer for that at full size? What does a cold start take now that gateways answer while they open their data? And what do the brief's three faults cost at its whole rate? One machine is full at 30 signers, and opens no 220 ledgers of 40 million accounts.
+
+This was 4e152ab1, on machines like the seventh run's. [All its tables](../bench/results/where-4e152ab1.md) are kept. Hosts took up to 58% of the most starved signers' cores, and up to 45% of a gateway's.
+
+| p99 of the worst 30 s; every act that was played | Seventh run | Now | The loads' lateness | Target |
+|---|---|---|---|---|
+| Calm | 0.65 to 0.84 s | **0.96;** 0.68 s, with the hot payee at **0.77** | Under 0.1 s | 0.7 s |
+| The heaviest 30% frozen | 4.89; 1.77 s | **9.54; 4.45 s** | Under 0.1 s | 2 s |
+| The surge | 0.73 s | 0.85 s | Under 0.1 s | 2 s |
+| A partition of 10 s: the longest wait | 15.0 s | **20.4 s** | 422 ms: void | 13 s |
+| Every node killed for 10 s: the longest wait | 74 s | **42 s** | 3.7 s: void | 40 s |
+
+All 11.7 million payments were confirmed, and the 15 audits were clean. Of 40 million reads, 1.3 million failed. One light signer stayed cut off from the other side after the partition, by a fault of the machines, and so through the surge.
+
+- **The cold start gained.** The gap between blocks was 23 s, of which the nodes were dead for 10.
+- **Frozen is worse again, and we do not know that the code is innocent.** In both acts the last vote came from one signer that had half of its cores stolen. It locked 0.6 and 0.3 s late in the median block, and 2.8 and 0.9 s late in the slowest tenth. Each act ended with three hand-offs for a backlog, around the thaw, whose gaps were up to 2.4 s. Five acts since a6a32654 now range from 1.7 to 9.5 s, and the best is the oldest. Only both releases in turn, on the same machines, can settle it.
+- **The bound on censors may have cost the partition its 5 s.** Blocks resumed after 12 s, as before. The first hand-off came 6 s later, which fits the bound, and another after 2.6 s more. Their gaps add up to 1.5 s, so they are not all of it. One act of each is no proof.
+
+### The brief's three faults
+
+With 2 s blocks, 5,000 payments a second, and all 15 loads on time. All 674,055 payments were confirmed, no read failed, and the 15 audits were clean.
+
+| One act each | p50 | p99 of the worst 30 s | Longest | Target |
+|---|---|---|---|---|
+| Calm | 1.59 s | 2.64 s | 3.1 s | 3 s |
+| A reorg, 3 deep | 1.59 s | 2.64 s | 3.1 s | 5 s |
+| Two blocks, in a partition of 5 s | 1.83 s | 5.47 s | 6.1 s | 10 s |
+| A silent producer | 1.67 s | 3.36 s | 3.8 s | 5 s |
+| A killed producer, with late commitments | 1.61 s | 2.65 s | 3.2 s | 5 s |
