@@ -828,6 +828,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [In such a currency, one free transfer had honest producers deposed with no end](bug-e266838b-core-2.md)
 - [`quillway status` exited with 0, however far statuses lagged the base chain](bug-e266838b-core-3.md)
 - [A gateway said anchored of an anchor that its own base node had dropped](bug-e266838b-core-4.md)
+- [TypeScript took the balance in Go's cursor for unknown](bug-e266838b-cursor-from-go.md)
 - [`rekey` did not say that a replaced key was still a follower](bug-e266838b-doors-1.md)
 - [A stranger could learn whether an address was a customer's](bug-e266838b-doors-2.md)
 - [A stranger's refused change of keys cost a look-up for each generation](bug-e266838b-doors-3.md)
@@ -935,6 +936,12 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [An order that was held back lost its funds to a later one](bug-e266838b-queues-2.md)
 - [The upgrade from version 5 waited without limit, and stopped the running replicas](bug-e266838b-queues-3.md)
 - [An unfreeze overtook an earlier rekey, and the stolen key spent](bug-e266838b-queues-4.md)
+- [`cancel --all` from a link's spender succeeded, and its payment was then paid](bug-e266838b-recalls-1.md)
+- [`cancel --all` from a master's policy succeeded, and its approval then took the account](bug-e266838b-recalls-2.md)
+- [A payroll that was paid in full failed its co-signer's `cancel --all`](bug-e266838b-recalls-3.md)
+- [On a private network a confirmed order failed its signers' `cancel --all`](bug-e266838b-recalls-4.md)
+- [The cancellation of a lost unfreeze rejected another machine's freeze](bug-e266838b-recalls-5.md)
+- [`cancel` called a rekey rejected while its change was in effect](bug-e266838b-recalls-6.md)
 - [After a refounding, a refund's retry failed with a bare `not_found`](bug-e266838b-refund-after-a-refounding.md)
 - [A repeated `freeze --wait final` never ended](bug-e266838b-repeated-freeze.md)
 - [Incoming passed over deposits in replaced blocks that brought as much](bug-e266838b-replaced-blocks.md)
@@ -1043,6 +1050,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A large order was refused if a row with a ref opened the receiver of small rows with none](bug-steps-5.md)
 - [Through a pipe, `genesis check` passed a private network that had become open](bug-steps-6.md)
 - [A replica that had been paused gave a held-back order's funds to a later one](bug-steps-7.md)
+- [An unfreeze's webhook overtook its freeze's behind a refused payment](bug-wardens-5.md)
 - [Busy signers all but stopped serving blocks](busy-signers-stop-serving-blocks.md)
 - [After an outage, a wallet's oldest calls could sign last](calls-signed-out-of-order-after-an-outage.md)
 - [A cold start waited until the slowest gateway had opened its data](cold-start-waited-for-a-gateway.md)
