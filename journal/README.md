@@ -258,6 +258,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [A way past a forged anchor](trusted-block.md)
 - [Are the known bugs fixed, each with a test?](trying-the-known-bugs-fixes.md)
 - [Two hundred million accounts with quick blocks](two-hundred-million-quickly.md)
+- [Wallets, played at random](wallets-played-at-random.md)
 - [Watching a network](watching-a-network.md)
 - [What a refounding keeps](what-a-refounding-keeps.md)
 - [What a wallet cannot prevent](what-a-wallet-cannot-prevent.md)

@@ -1,6 +1,6 @@
 # What testers found after e266838b
 
-Each tester was a model that had written none of the code, and had 15 to 40 minutes. Each find was shown on real processes, twice, and held with its trigger left out. L is lost data or money, W a wrong answer, S a security hole, C a crash or stop, and P another broken promise.
+Each tester was a model that had written none of the code, and had 10 to 50 minutes. Each find was shown on real processes, twice, and held with its trigger left out. L is lost data or money, W a wrong answer, S a security hole, C a crash or stop, and P another broken promise.
 
 | Part | Code | Finds | L | W | S | C | P | Caused by a fix |
 |---|---|---|---|---|---|---|---|---|
@@ -29,6 +29,35 @@ The clients' record had four runs on e266838b, with 284 faults and 142,787 trans
 
 The fixes of those eight have had no new tester. The clients' record ran twice with `--quick`. Seed 90417 broke no check. Seed 51877 mixed in e266838b, whose gateways gave six old answers, as in ledgered-2.
 On a6a32654, the record's seed 9101 broke no check in 96 faults, and 81,464 fresh seeds of the simulator passed.
+
+## Against the speed-ups and the cures
+
+| Part | Code | Finds | L | W | S | C | P | Caused by a fix |
+|---|---|---|---|---|---|---|---|---|
+| The core, and the clients' record | 91aa2364 | surges | | | | | | |
+| Clients and connectors | 91aa2364 | clerks | 5 | 2 | | 1 | 1 | 2 |
+| Operators' tools | 91aa2364 | keepers | | | 3 | | 1 | 1 |
+| The new `cancel`, cursors and the queue | 4e152ab1 | recalls | 2 | 1 | | | 3 | 4 |
+| Elections, censors and cold starts | a21010dc | forfeits | | | | | 1 | 1 |
+| Followers, buckets, statuses and webhooks | 2fe79c41 | wardens | | 3 | 1 | | 1 | 2 |
+| The syncs of votes, in 55 power cuts | 3503a6ba | judge | | | | | | |
+
+The third tester of `cancel` found three more losses, so its design changed: one last check now gives its exit status. The fourth found two in that check's scope. The new seeded test of several machines found three more bugs in the wallets.
+
+The clients' record ran eight times on 91aa2364, on busy cores. Nothing confirmed was lost, nothing forked, no ref was paid twice, and no balance was false.
+
+| Seed | Blocks | Faults | Transfers | Checks that broke |
+|---|---|---|---|---|
+| 77010 | 2 s | 63 | 59,701 | ledgered-3, -4 and -7 |
+| 77021 | Quick, mixed with e266838b | 93 | 44,255 | ledgered-8 |
+| 77032 | Quick | 73 | 26,195 | ledgered-8, and one by the tester's own signal |
+| 77043 | 2 s, mixed | 92 | 30,728 | ledgered-8, and -2 at a gateway of e266838b |
+| 77054 | Quick, private | 98 | 42,138 | ledgered-8. A refusal said `wrong_keys` for `keys_changed`, which by reading is meant. |
+| 77065 | 2 s, from rule version 3 | 49 | 40,214 | None |
+| 77076 | Quick, mixed, in regions | 49 | 19,181 | ledgered-8, and -1 and -2 at gateways of e266838b |
+| 77087 | Quick | 112 | 18,668 | ledgered-4, -7 and -8 |
+
+On that commit, networks rolled from e266838b and back under load, at both intervals, open and private. Nothing stopped, and nothing was paid or credited twice.
 
 ## The scripts of e266838b's bugs
 

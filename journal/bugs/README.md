@@ -967,6 +967,9 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A private network that lost its gateways' keys could never be changed again](bug-e266838b-runbook-7.md)
 - [--allow-stale never worked for the signers or settings of a stopped chain](bug-e266838b-runbook-8.md)
 - [On a private network, a new signer did not find the network by bids](bug-e266838b-runbook-9.md)
+- [After a refounding, an unfinished payment with no ref was called damaged](bug-e266838b-seeded-1.md)
+- [A library paid a refund whose name `cancel` had closed](bug-e266838b-seeded-2.md)
+- [A gateway that repeated old proofs had a cancelled payout paid](bug-e266838b-seeded-3.md)
 - [Replicas confirmed an unfreeze after the freeze that followed it](bug-e266838b-services-1.md)
 - [A notifier whose syncs took longer than a block fell behind](bug-e266838b-services-10.md)
 - [Nothing said that a refounding sends open holds home](bug-e266838b-services-11.md)
