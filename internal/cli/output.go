@@ -32,7 +32,7 @@ func writesPaperwork(cmd *cobra.Command) bool {
 
 // writeDocument never replaces a file. A crash leaves the new one whole or empty, since a part might pass for the whole.
 func writeDocument(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, durable.ModeFor(0o644))
 	if err != nil {
 		return fmt.Errorf("%w; choose another --out", err)
 	}

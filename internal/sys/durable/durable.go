@@ -57,7 +57,7 @@ func MakeDir(disk vfs.FS, dir string) error {
 
 // WriteFile replaces a file. After a crash it is either as it was or as given.
 func WriteFile(disk vfs.FS, path string, contents []byte) error {
-	file, err := disk.Create(path+TemporarySuffix, vfs.WriteCategoryUnspecified)
+	file, err := Create(disk, path+TemporarySuffix)
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func SyncFile(disk vfs.FS, path string) error {
 
 // Overwrite is os.WriteFile for a file that must survive a power loss once it returns. A crash before that may leave a part.
 func Overwrite(path string, contents []byte, mode os.FileMode) error {
-	if err := os.WriteFile(path, contents, mode); err != nil {
+	if err := os.WriteFile(path, contents, ModeFor(mode)); err != nil {
 		return err
 	}
 	return SyncFile(vfs.Default, path)
