@@ -90,11 +90,24 @@ func (b *Backup) SeeAs(ctx context.Context, gateway ledger.Key) error {
 	return err
 }
 
+// ownTop is Top for what SetAside may move, which for a guest is only what it has written itself. It comes after Open.
+func (b *Backup) ownTop(ctx context.Context, genesis *ledger.Genesis) (uint64, error) {
+	in := b.archive.bucket
+	if !in.isGuest() {
+		return b.Top(), nil
+	}
+	own := newBackup(in.Limited, genesis)
+	own.archive.bucket.folder, own.archive.bucket.hidesRest = in.folder, true
+	err := own.Refresh(ctx)
+	return own.Top(), err
+}
+
 // A sharedBucket lays a guest's folder over the rest of a bucket.
 type sharedBucket struct {
 	*bucket.Limited
-	folder  string
-	isGuest func() bool
+	folder    string
+	isGuest   func() bool
+	hidesRest bool // it shows that folder alone
 
 	claimed atomic.Bool // another key has signed a manifest here, or a listed gateway has claimed the bucket
 	visited atomic.Bool // the guest's folder may have objects
@@ -104,6 +117,8 @@ type sharedBucket struct {
 func (b *sharedBucket) places(name string) []string {
 	switch {
 	case name == nameObject: // which is the same for all who use the bucket
+	case b.hidesRest:
+		return []string{path.Join(b.folder, name)}
 	case b.isGuest():
 		b.visited.Store(true)
 		return []string{path.Join(b.folder, name), name}

@@ -40,7 +40,10 @@ func SetAside(ctx context.Context, in bucket.Bucket, gateway ledger.Key, genesis
 	if _, err := b.Open(ctx); err != nil {
 		return chain.Span{}, err
 	}
-	losers := chain.Span{First: fork, Last: b.Top()}
+	losers := chain.Span{First: fork}
+	if losers.Last, err = b.ownTop(ctx, genesis); err != nil {
+		return chain.Span{}, err
+	}
 	for _, step := range []func(context.Context, uint64) error{b.checkNotFinal, b.keepShared, b.dropDerived, b.moveSegments, b.moveTail, b.lowerEnd} {
 		if err := step(ctx, fork); err != nil {
 			return chain.Span{}, err
@@ -90,6 +93,7 @@ const setAsideEnd = rivalsFolder + "/" + endObject
 
 // MayHoldLoser reports whether the bucket of a gateway that has given its chain up may still have that chain. It has none
 // if it ends at a final block or where SetAside left it, or if it has one of the blocks that were rivals to that chain.
+// A guest that knows of no rival answers only for its own objects.
 func MayHoldLoser(ctx context.Context, in bucket.Bucket, gateway ledger.Key, genesis *ledger.Genesis, final uint64, rivals []ledger.Anchor) (bool, error) {
 	b := NewBackup(in, genesis)
 	if err := b.SeeAs(ctx, gateway); err != nil {
@@ -104,8 +108,14 @@ func MayHoldLoser(ctx context.Context, in bucket.Bucket, gateway ledger.Key, gen
 		head := b.Heads(ctx, chain.Span{First: rival.Height, Last: rival.Height})[0]
 		return head != nil && head.Hash() == rival.Hash
 	}
+	top, err := b.ownTop(ctx, genesis)
+	if err != nil {
+		return false, err
+	} else if len(rivals) > 0 { // they tell the winner from the loser among a keeper's blocks too
+		top = b.Top()
+	}
 	leftAt, err := b.archive.readEnd(ctx, setAsideEnd)
-	return b.Top() > max(final, leftAt) && !slices.ContainsFunc(rivals, isInBucket), err
+	return top > max(final, leftAt) && !slices.ContainsFunc(rivals, isInBucket), err
 }
 
 // checkNotFinal catches a height that is far too low. The links are of final anchors, though not of the last few.

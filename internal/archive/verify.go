@@ -133,7 +133,7 @@ func (v *verifier) checkEndNote(ctx context.Context) error {
 	if _, isSound := parseEnd(data); isSound || err != nil && !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	spares, unlisted := v.archive.bucket.List(ctx, sparesFolder)
+	spares, unlisted := v.archive.bucket.Limited.List(ctx, sparesFolder) // a guest writes spares of its own, and no note
 	if err == nil || len(spares) > 0 {
 		return v.note(damaged(endObject))
 	}
