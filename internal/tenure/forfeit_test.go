@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -58,6 +59,18 @@ func TestAnElectionWaitsAWhileForAWinnerThatCannotLeadAndThenGoesToTheRing(t *te
 		ready, _ = o.asksAfter(winnersWait, winner)
 		require.True(t, ready.Turn.Elected(), "%s: the winner has come back", name)
 	}
+}
+
+func TestABaseBlockOpensATurnThoughNeitherItsWinnerNorTheNextInTheRingCanLead(t *testing.T) {
+	if knownbug.Expect(t, "the standing producer kept the job") {
+		return
+	}
+	o := newQuickObserver(t)
+	o.enter(1)
+	o.base++
+	o.step(tenure.BaseMoved{Turn: o.turn(0), Ranking: ledger.Ranking{{Key: winner}}})
+	ready, _ := o.asksAfter(2*winnersWait, standing[0], standing[2])
+	require.NotNil(t, ready, "the standing producer kept the job")
 }
 
 func TestAForfeitIsHandedOverOnlyWhileBlocksFlow(t *testing.T) {

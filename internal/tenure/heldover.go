@@ -10,7 +10,7 @@ import "time"
 // overloaded, or this gateway is. The ceiling then begins higher, and falls at half the pace.
 //
 // Invariant: until an honest producer has failed to clear a gateway's backlog, each turn adds at most the longer limit to its wait.
-// And however long the backlog, no turn keeps a payment waiting for longestHold without a complaint.
+// And however long the backlog, no turn keeps a payment waiting for longestHold without a complaint: see hold.go.
 // See inherit.go and overwork.go, which do this at the signers in a window of one.
 
 // heldOver is a gateway's record of a backlog that a hand-off found. It is zero once that has gone.
@@ -60,15 +60,6 @@ func (pm *pacemaker) lessHeldOver(wait time.Duration) time.Duration {
 		return min(wait, onRung+onRung/drainParts)
 	}
 	return min(wait-pm.heldOverPart(), onRung+onRung/drainParts-pm.overloadPart())
-}
-
-// longestHold leaves one slack of the longest for the hand-off.
-func (pm *pacemaker) longestHold() time.Duration { return pm.maxSlack() - pm.timing.Slack }
-
-// hasHeldTooLong reports whether so much of a wait has passed on this rung, and since the last outage, that no backlog excuses it. A
-// gateway cannot tell a long drain from a censor that fills its blocks, so such a drain costs a hand-off in each longestHold.
-func (pm *pacemaker) hasHeldTooLong(wait time.Duration) bool {
-	return min(wait, pm.onRung(), pm.sinceOutage()) >= pm.longestHold()
 }
 
 // heldOverPart is by how much the ceiling is above the longer limit. It falls by an eighth of the time that passes, and after

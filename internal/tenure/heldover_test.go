@@ -17,7 +17,7 @@ const (
 	forGood   = 5 * time.Minute
 
 	longestSlack = 8 * ledger.DefaultSlack
-	longestHold  = 7 * ledger.DefaultSlack
+	longestHold  = safeDeadline - time.Second - quickInterval - ledger.DefaultSlack/2
 )
 
 // bears has the acting producer's blocks carry so many transfers a second, and returns how long it is until the gateway complains.
@@ -46,7 +46,7 @@ func (o *observer) findsBacklog() {
 func TestASuccessorThatWorksABacklogOffIsNeverComplainedOf(t *testing.T) {
 	o := newQuickGateway(t)
 	o.findsBacklog()
-	require.Equal(t, forGood, o.bears(heavyRate, changing(-0.75)))
+	require.Equal(t, forGood, o.bears(heavyRate, changing(-1.25)))
 }
 
 func TestASuccessorAddsNoMoreThanTheLongerLimitToABacklog(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 //
 // It sees no block, vote or record. The rules tell it what has happened and ask for its judgement, mostly through the methods
 // in this file, and never touch its fields. Its timeouts are in watch.go, heads.go, owndelay.go, arrears.go and probe.go; its gateways' complaints
-// in backlog.go, overdue.go, heldover.go, aftermath.go, credit.go, inherit.go and overwork.go; and who is passed over in passover.go, behind.go and decline.go.
+// in backlog.go, overdue.go, heldover.go, hold.go, aftermath.go, credit.go, inherit.go and overwork.go; and who is passed over in passover.go, behind.go and decline.go.
 type pacemaker struct {
 	*view
 	rules pacedRules

@@ -1,6 +1,7 @@
 package tenure_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,6 +46,18 @@ func TestAWipedSignerCastsNoSecondVoteAfterAChangeOfSigners(t *testing.T) {
 		return head
 	})
 	s.requireFenceOfTwoRungs()
+}
+
+// Only the widest window's top height is above its fence, and no block of this turn can have that.
+func TestAWipedSignerThatIsFencedOutOfTheWidestWindowTellsTheProducerAtOnce(t *testing.T) {
+	s := activeSigner(t, func(s *subject) {
+		genesis := s.signers.Genesis()
+		genesis.BlockIntervalMillis = uint64(ledger.DefaultSlack.Milliseconds() / ledger.MaxWindow)
+		s.found(genesis)
+		s.config.Record.Fence = tenure.Fence{Turn: won.Turn, Height: ledger.MaxWindow - 1}
+	})
+	s.offer(s.proposal(0, s.block(0), nil))
+	require.True(t, slices.ContainsFunc(sent[*tenure.Status](s), func(s *tenure.Status) bool { return s.Refusing }))
 }
 
 // pledgesIn reports whether the signer pledges for a new block in some turn of the present epoch.
