@@ -67,6 +67,17 @@ func TestASuccessorCannotKeepTheJobByWorkingABacklogOffSlowly(t *testing.T) {
 	}
 }
 
+// The wait is below longestHold, so only the ceiling's fall can end the turn.
+func TestASuccessorCannotKeepTheJobByWorkingABacklogOffSlowlyThoughItIsShort(t *testing.T) {
+	const wait = longestHold - time.Second
+	o := newQuickGateway(t)
+	o.complainsOf(wait)
+	o.handOff()
+	kept := o.bears(heavyRate, func(time.Duration) time.Duration { return wait })
+	require.Greater(t, kept, tenure.DefaultTiming.Drain)
+	require.LessOrEqual(t, kept, longestSlack)
+}
+
 func TestAnOverloadCostsOneLapAndThenFewHandOffs(t *testing.T) {
 	o := newQuickGateway(t)
 	o.complainsOf(0)
