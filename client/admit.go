@@ -30,6 +30,8 @@ type admission struct {
 	// wanted has the payment of each order, or nil for one that is only to be closed.
 	wanted []*Payment
 	claims []Payment // as in Options
+
+	repeats bool // likewise
 }
 
 // newAdmission reads the old store, and asks no gateway.
@@ -277,6 +279,7 @@ func (a *admission) accept(ctx context.Context, account Account, c *checked, rem
 			}
 		}
 		a.orders[i].calls++
+		a.orders[i].isRepeated = a.orders[i].isRepeated || a.repeats
 	}
 	return nil
 }

@@ -50,6 +50,8 @@ type order struct {
 	cost    uint64 // what it adds to Wallet.orders.owed
 	calls   int
 	leftAt  time.Time // when the last of them ended
+
+	isRepeated bool // one of them had Options.Repeats
 }
 
 func (o *order) isUsed() bool { return o.use != nil }

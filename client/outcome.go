@@ -93,6 +93,9 @@ type Options struct {
 	// Claims are payments that the wallet has yet to be given, and that have the first claim on the funds. Under rule
 	// version 4 it refuses, with ErrFundsInUse, a call that would leave too little for them.
 	Claims []Payment
+	// Repeats says that the caller will order again whatever this call leaves pending. Such a payment keeps its funds
+	// meanwhile, even if its transfer has lost its nonce and must be signed anew.
+	Repeats bool
 }
 
 // isOpen reports whether a transfer is pending, and could still be decided by itself.

@@ -70,7 +70,7 @@ func (w *Wallet) carryOut(ctx context.Context, options Options, newOrders func()
 		if a, err = w.newAdmission(newOrders()); err != nil {
 			return nil, err
 		}
-		a.claims = options.Claims
+		a.claims, a.repeats = options.Claims, options.Repeats
 		err = a.admit(ctx)
 	}
 	if err != nil && !a.endsPending(ctx, err) {

@@ -108,6 +108,24 @@ func TestAPaymentThatNoBlockCanTakeHoldsNoFunds(t *testing.T) {
 	}
 }
 
+func TestAPaymentThatHasLostItsNonceKeepsItsFundsOnlyIfItsCallerRepeatsIt(t *testing.T) {
+	for repeats, want := range map[bool]error{false: nil, true: client.ErrFundsInUse} {
+		withRefs(t, func(r *rig) {
+			lossy := r.Gateway(losingPosts)
+			wallet := r.empty(lossy, r.Gateway(r.away(5*time.Second))) // the first payment does not wait for the far one
+			large := client.Payment{Ref: "rent", To: shop, Amount: clienttest.Opening * 2 / 3}
+			lost := must(wallet.Send(r.within(time.Second), large, client.Options{Repeats: repeats}))
+			require.Equal(r, client.Pending, lost.Status)
+			require.Zero(r, lost.Transfer.Since(), "it needs no exact nonce")
+			lossy.Play(nil)
+			r.pays(wallet, client.Payment{To: shop, Amount: 1})
+			large.Ref = "later"
+			_, err := wallet.Send(r.minute(), large, client.Options{})
+			require.ErrorIs(r, err, want)
+		})
+	}
+}
+
 func TestACloseThatNobodyAskedForCostsNoMoreThanItsPayment(t *testing.T) {
 	withRefs(t, func(r *rig) {
 		r.SetPrices(1, 0)

@@ -238,7 +238,7 @@ func (p *payer) send(orders []Order, signed func()) ([]client.Outcome, error) {
 			return nil, err
 		}
 	}
-	return p.wallet.SendAll(ctx, paymentsOf(orders), client.Options{Singly: true, Claims: p.orders.claimsBefore(orders), Signed: func() {
+	return p.wallet.SendAll(ctx, paymentsOf(orders), client.Options{Singly: true, Repeats: true, Claims: p.orders.claimsBefore(orders), Signed: func() {
 		p.orders.dropClaims(orders) // the wallet counts them now
 		signed()
 		time.AfterFunc(waitTogether, cancel)

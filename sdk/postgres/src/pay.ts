@@ -106,7 +106,13 @@ export async function payFromQueue(
       for (const { barred } of orders) if (barred) throw new BarredError(barred);
       if (orders.some(hasExpired)) throw new ExpiredError();
       const claims = open.claimsBefore(orders);
-      return await wallet.sendAll(orders.map(paymentOf), { signal: call.signal, onSigned, singly: true, claims });
+      return await wallet.sendAll(orders.map(paymentOf), {
+        signal: call.signal,
+        onSigned,
+        singly: true,
+        repeats: true,
+        claims,
+      });
     } finally {
       clearTimeout(timer);
       signal.removeEventListener("abort", end);

@@ -54,6 +54,11 @@ export interface SendOptions extends Deadline {
    * version 4 it refuses, with a `FundsInUseError`, a call that would leave too little for them.
    */
   claims?: FundsClaim[];
+  /**
+   * Says that the caller will order again whatever this call leaves pending. Such a payment keeps its funds meanwhile, even
+   * if its transfer has lost its nonce and must be signed anew.
+   */
+  repeats?: boolean;
 }
 
 /** The terms of a payment on which its cost depends. */

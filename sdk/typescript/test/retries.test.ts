@@ -1,6 +1,7 @@
 // What becomes of a payment that is ordered again, and what it may cost, when calls end early and gateways lie.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { after, describe, it } from "node:test";
 
 import { Clock } from "../src/clock.js";
@@ -17,7 +18,7 @@ import {
   Transfer,
 } from "../src/index.js";
 import { latest, OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
-import { answering, through } from "./front.js";
+import { answering, through, type Trick } from "./front.js";
 import { rigOf } from "./rig.js";
 
 const [FEE, RESERVE] = [2n, 10n];
@@ -102,6 +103,23 @@ describe("a wallet", { concurrency: 4 }, () => {
   promise("calls no close payable from the funds of a payment that no call is waiting for", async (me, to) => {
     const { wallet } = await afterLostPost(me, { ref: "all", to, amount: OPENING - RESERVE - FEE });
     await assert.rejects(wallet.checkCloses(1, patient), FundsInUseError);
+  });
+
+  promise("keeps the funds of a payment that has lost its nonce, if its caller repeats it", async (me, to) => {
+    const [large, lost] = [{ to, amount: (OPENING * 2n) / 3n }, new AbortController()];
+    const trick: Trick = async ({ url, transfers }) => {
+      if (lost.signal.aborted) return;
+      // The first payment does not wait for a late gateway, and so takes an exact nonce.
+      if (url.origin !== devnet.gateways[0]) await once(lost.signal, "abort");
+      if (transfers.length === 0) return;
+      lost.abort();
+      return answering({ status: "pending", waiting_for: "block" }, transfers);
+    };
+    const wallet = through(devnet, trick, devnet.gateways, PATIENCE_MS).wallet(me);
+    const first = await wallet.send({ ...large, ref: "rent" }, { signal: lost.signal, repeats: true });
+    assert.deepEqual([first.status, first.transfer.since], ["pending", 0]);
+    assert.ok(reached((await wallet.send({ to, amount: RESERVE }, patient)).status));
+    await assert.rejects(wallet.send({ ...large, ref: "later" }, patient), FundsInUseError);
   });
 
   for (const ref of [undefined, "hold"])

@@ -59,6 +59,8 @@ export class OpenOrder {
   tie?: Tie;
   /** It is signed by itself. */
   goesAlone = false;
+  /** A call for it had the option `repeats`. */
+  isRepeated = false;
   /** Of the keys under which its draft is signed. */
   generation = 0;
   use?: Use;
@@ -87,6 +89,7 @@ export class OpenOrder {
    * transfer has lapsed.
    */
   holdsFunds(view: View, spare: bigint): boolean {
+    if (this.isRepeated && !this.state.evidence(view).ends) return this.cost <= spare;
     return this.cost <= spare && (this.calls > 0 || !this.state.hasLapsed(view));
   }
 

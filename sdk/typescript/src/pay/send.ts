@@ -59,7 +59,7 @@ export function carryOut(
   engine: Engine,
   newOrders: () => OpenOrder[],
   signal: AbortSignal,
-  { wait, onProgress, onSigned, claims }: SendOptions = {},
+  { wait, onProgress, onSigned, claims, repeats }: SendOptions = {},
   began = instant(),
 ): Promise<RefOutcome[]> {
   const conclude = beginCall(engine.payer.prover);
@@ -73,6 +73,7 @@ export function carryOut(
       if (!admission.endsPending(error, signal)) throw error;
       return outcomesOf(engine, admission, String(error));
     }
+    if (repeats) for (const order of admission.orders) order.isRepeated = true;
     onSigned?.();
     await new Carrier(engine, admission.orders, began.monotonicMs, onProgress).deliver(signal);
     const outcomes = await outcomesOf(engine, admission);
