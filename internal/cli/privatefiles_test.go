@@ -42,6 +42,9 @@ func TestAPrivateDevnetWithOutsidersBecomesReadyAndPays(t *testing.T) {
 }
 
 func TestAPrivateDevnetCanBeAuditedAfterItsFollowersKeysHaveChanged(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts processes")
+	}
 	t.Parallel()
 	if knownbug.Expect(t, "or its keys have changed") {
 		return

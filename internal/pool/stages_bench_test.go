@@ -48,8 +48,8 @@ func timeStages(b *testing.B, perSender uint64, byRef bool) {
 	for next := uint64(0); b.Loop(); {
 		var body []byte
 		for end := next + count; next < end; next++ {
-			from := ledger.IdleAccount(next / perSender * scatter % state.Len())
-			to := ledger.IdleAccount(rand.Uint64N(state.Len()))
+			from := ledger.IdleAccount(next / perSender * scatter % *stageAccounts)
+			to := ledger.IdleAccount(rand.Uint64N(*stageAccounts))
 			if account, height := state.Account(from); byRef {
 				body = append(body, withRef(from, to, 1, next, claim{height, account.Nonce})...)
 			} else {
