@@ -171,15 +171,22 @@ func TestAnOrderThatWasRejectedBeforeTheSwitchIsStillInDoubtAfterARestore(t *tes
 }
 
 func TestFilesThatAreRestoredAfterTheSwitchPayNoOrderThatWasRejectedBeforeIt(t *testing.T) {
-	inBothLanguages(t, func(p *paper, language string) {
-		p.leave("rejected", 1)
-		p.leave("left", 10)
-		restore := p.backUpFiles()
-		p.exec(durably + "UPDATE quillway_orders SET status = 'rejected' WHERE ref = 'rejected'")
-		p.switchToRefs()
-		restore()
-		p.startTwin(language).paysOnlyWhatIsSentAgain()
-	})
+	for name, hasOldStamps := range map[string]bool{"stamped by this release": false, "stamped by an earlier one": true} {
+		t.Run(name, func(t *testing.T) {
+			inBothLanguages(t, func(p *paper, language string) {
+				p.leave("rejected", 1)
+				p.leave("left", 10)
+				if hasOldStamps {
+					p.withOldStamps()
+				}
+				restore := p.backUpFiles()
+				p.exec(durably + "UPDATE quillway_orders SET status = 'rejected' WHERE ref = 'rejected'")
+				p.switchToRefs()
+				restore()
+				p.startTwin(language).paysOnlyWhatIsSentAgain()
+			})
+		})
+	}
 }
 
 func TestARestoredReplicaPaysNoOldRejectionWhileItHasYetToHearOfTheSwitch(t *testing.T) {
