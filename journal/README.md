@@ -160,6 +160,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 
 <!-- titles of .; edit those files, and run make pages -->
 
+- [A censor's time, in seconds](a-censors-time-in-seconds.md)
 - [A first payment waits only for the nearest gateway](a-first-payment.md)
 - [A gateway's bursts of work that no wallet waits for](a-gateways-bursts.md)
 - [A load that keeps to its plan, and an audit that does not wait](a-load-that-keeps-its-plan.md)

@@ -835,6 +835,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A dry run passed a file that the balance did not cover](bug-e266838b-dry-run-and-funds.md)
 - [The explorer misled in eight ways](bug-e266838b-explorer.md)
 - [A new notifier missed deposits if a fast clock had dated its first accounts](bug-e266838b-first-accounts-by-a-fast-clock.md)
+- [With a slack of 2 s, a censor let a payment of 12 s expire and kept its turn](bug-e266838b-forfeits-1.md)
 - [One gateway's word that a receiver was frozen had an order rejected for good](bug-e266838b-frozen-by-one-gateways-word.md)
 - [A payment that left just the reserve, and then a close, made every pool spin for good](bug-e266838b-inputs-1.md)
 - [Small payments to an account with unfunded bulk transfers stopped blocks for a minute](bug-e266838b-inputs-2.md)
@@ -1038,6 +1039,10 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [`Cancel` said `confirmed` of a payment that was never made](bug-e266838b-wallets-7.md)
 - [One machine paid fees twice, and left its payout unfinished](bug-e266838b-wallets-8.md)
 - [One lying gateway had every fee of a payout paid twice](bug-e266838b-wallets-9.md)
+- [`bucket verify` failed a sound bucket of e266838b that had a guest](bug-e266838b-wardens-1.md)
+- [A guest with no alarm never passed `acknowledge-alarms` after a rival chain](bug-e266838b-wardens-2.md)
+- [A default ACL left a private network's files open to every user](bug-e266838b-wardens-3.md)
+- [A gateway that had just woken gave a lower status for an older token](bug-e266838b-wardens-4.md)
 - [An empty node never caught up while one turn had lasted long](bug-e266838b-window-1.md)
 - [With one signer on a hung disk, quick blocks never went on after an outage](bug-e266838b-window-2.md)
 - [A change to signers that could not reach the producers stopped the chain](bug-e266838b-window-3.md)
@@ -1067,6 +1072,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [What we sent did not get through a proxy's limit on size](limits-on-size.md)
 - [A link for pesos was shown in dollars](link-shown-in-the-payers-currency.md)
 - [A read of an account waited for each lost gateway in turn](lost-gateways-in-a-row.md)
+- [Between two calls, an order that had lost its nonce lost its funds to a later one](lost-nonce-freed-an-orders-funds.md)
 - [A member could be added under rules that give no notice](members-with-no-notice.md)
 - [After two refoundings an old store vouched for newer nonces](old-store-vouched-after-two-refoundings.md)
 - [One slow read left a repeated payment pending](one-slow-read-left-a-payment-pending.md)
