@@ -42,3 +42,31 @@ After its change each other Go test passed at least 300 times, but for the drill
 - An old test can begin to fail when the code under it changes. So loop all of a changed package's cheap tests, and not only the new ones.
 - A drill that fails one time in nine passed every recorded run of the checks. Simulated time does not make it repeat itself.
 - The guides in TypeScript failed once more, with 14 loops beside them on six cores: two timed out, and the third printed something else, which was not kept. All three passed when the loops had ended, and the third six more times.
+
+## A second time, for the tests that changed after 91aa2364
+
+It was done in the same way, for 40 minutes on eight shared cores of a machine whose load was 200 to 1,300. That made about 11,000 runs, and fell short of the aim of 20 for each test.
+
+| Tests | How many | Runs of each |
+|---|---|---|
+| New or changed, of `internal/node` | 64 | A median of 12. The dearest ran once. |
+| Of `internal/lab/drill` | 10 | 40 for the censor beside a slow producer and for thin links, and 2 to 8 for the others |
+| Of `test/postgres`, `test/wallets` and `internal/cli` | 56 | 20 or more for 50, and at least 8 |
+| Of other packages | 142 | 20 or more for 127 |
+| Of the lighter packages, under the race detector | 101 | 5 for nearly all |
+| Drills in simulated time | 73 | Most ran once. |
+| New or changed in TypeScript | About 10 | 5 to 20 |
+
+The censor never held a payment for over 2.5 s, so its waits of 5.3 s are still untraced. The last three rows below failed in other runs.
+
+| Test | Failed | Cause | Change |
+|---|---|---|---|
+| `TestAFreezeAndASoundOrderPass…` | 2 of 5 | [The product's](bugs/bug-e266838b-clerks-5.md) | The test's proofs are slower, so that it always shows that. |
+| `omissions.test.ts` | 1 of 2 | A payment of its setting up was still pending after the default time, and had no height. | It waits, and checks that each is paid. |
+| "believes no false confirmation…" | 1 of 6 | From reading: a late read went to an honest gateway too, which proved the payment. | That case lists only the liar. |
+| `marks.test.ts`, and the guide in `client.test.ts` | 1 of 13, and 2 of 6 | Each used up its 180 s, in runs that took five or more times as long as usual. Not traced further. | None |
+| `TestAnOrderThatTheBalanceCovers…` | Once, in a run of the checks | [The product's](bugs/lost-nonce-freed-an-orders-funds.md) | None in the test. With its replica paused at random it failed 23 times of 40 before, and never after. |
+| `TestCallsThatWaitedOutAnOutage…` | About 1 in 100 | [The product's](bugs/calls-signed-out-of-order-after-an-outage.md) | None in the test |
+| `BenchmarkStages` | Each time, with two rounds | It drew senders from all of the state's accounts, and the outbox refused one. | It draws from those that it funded. |
+
+A test that is merely slow on a starved machine can be the sign of a bug. Two of these three bugs showed only when a test took over 6 s, or a proof over 250 ms.
