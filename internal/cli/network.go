@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -172,14 +173,16 @@ func rememberingHeights(config client.Config) (client.Config, error) {
 }
 
 // tellFirstErrors prints each gateway's first failure at once, since the command keeps trying until its timeout.
+// An untrusted certificate is told even after another failure, since trying again will not mend it.
 func tellFirstErrors(cmd *cobra.Command) func(string, error) {
 	var mu sync.Mutex
-	told := map[string]bool{}
+	told, distrusted := map[string]bool{}, map[string]bool{}
 	return func(gateway string, err error) {
 		mu.Lock()
 		defer mu.Unlock()
-		if !told[gateway] {
-			told[gateway] = true
+		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		if !told[gateway] || isUntrusted && !distrusted[gateway] {
+			told[gateway], distrusted[gateway] = true, isUntrusted
 			cmd.PrintErrf("%s failed: %.400q. Still trying.\n", gateway, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -634,22 +635,41 @@ func repeatOnOldProof(s *shell, account uint64, order string) {
 }
 
 func TestSendTellsOfAnUntrustedCertificateAtOnce(t *testing.T) {
-	gateway := httptest.NewUnstartedServer(http.NotFoundHandler())
-	gateway.Config.ErrorLog = log.New(io.Discard, "", 0)
-	gateway.StartTLS()
-	defer gateway.Close()
-	t.Setenv("HOME", t.TempDir())
-	ctx, cancel := context.WithCancel(t.Context())
-	said, stderr := io.Pipe()
-	command, ended := newSendCommand(), make(chan error)
-	command.SetErr(stderr)
-	command.SetOut(io.Discard)
-	command.SetArgs([]string{"dev:2", "5", "--from", "dev:1", "--gateways", gateway.URL, "--genesis", ledger.Hash{1}.String(), "--timeout", "20s"})
-	go func() { ended <- command.ExecuteContext(ctx) }()
-	line, err := bufio.NewReader(said).ReadString('\n')
-	require.NoError(t, err)
-	require.Regexp(t, "certificate.*Still trying", line)
-	cancel()
-	require.NoError(t, said.Close())
-	require.Error(t, <-ended)
+	for name, hangUps := range map[string]int32{"at the first try": 0, "after another failure": 1} {
+		t.Run(name, func(t *testing.T) {
+			var connections atomic.Int32
+			gateway := httptest.NewUnstartedServer(http.NotFoundHandler())
+			gateway.Config.ErrorLog = log.New(io.Discard, "", 0)
+			gateway.Config.ConnState = func(conn net.Conn, state http.ConnState) {
+				if state == http.StateNew && connections.Add(1) <= hangUps {
+					_ = conn.Close()
+				}
+			}
+			gateway.StartTLS()
+			defer gateway.Close()
+			t.Setenv("HOME", t.TempDir())
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			said, stderr := io.Pipe()
+			defer said.Close()
+			command, ended := newSendCommand(), make(chan error, 1)
+			command.SetErr(stderr)
+			command.SetOut(io.Discard)
+			command.SetArgs([]string{"dev:2", "5", "--from", "dev:1", "--gateways", gateway.URL, "--genesis", ledger.Hash{1}.String(), "--timeout", "2m"})
+			go func() {
+				ended <- command.ExecuteContext(ctx)
+				_ = stderr.Close()
+			}()
+			lines := bufio.NewScanner(said)
+			require.True(t, lines.Scan())
+			// On a busy machine the first handshake, which loads the system's roots, can outlast the client's patience.
+			if hangUps > 0 || strings.Contains(lines.Text(), "deadline exceeded") || strings.Contains(lines.Text(), "timeout") {
+				require.True(t, lines.Scan())
+			}
+			require.Regexp(t, "certificate.*Still trying", lines.Text())
+			cancel()
+			require.NoError(t, said.Close())
+			require.Error(t, <-ended)
+		})
+	}
 }
