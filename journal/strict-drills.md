@@ -36,3 +36,13 @@ These had never been looped. They ran four or five at a time, beside other tests
 **Not seen again:** the failures of `abuse`, `overload`, `lost-segment`, `mishaps`, `hostile-anchors`, `owed` and `test/outside/promises`. Each ran only once or twice, so their causes are still unknown. The runs that failed had load averages of 300 to 950.
 
 **Planted bugs that are caught unsteadily.** The drain's now has a test with no race. One of `payoutrun.go` was missed in 3 runs of 30, and two of `carryover.go` in none of 20. It takes 20 misses to fail a check, so both were left.
+
+## A second reading
+
+A model that wrote none of the replaced tests has judged them. It found four weaker, and the rest as strict. Three are here, and the fourth is [in the outside check](strict-tests.md#a-second-reading).
+
+| What was weaker | Now |
+|---|---|
+| Every scene of TypeScript's switch had 10 s of patience. | Only a client that repeats, checks or cancels a payment that may be final has it. The rest have the tests' usual 1 s. |
+| In `retired-keys` the anchored balance had no control, so its age alone could get it refused. | A new client reads after the informed one, and must believe the balance if it is under 25 s old by then. The drill prints that age. |
+| Any past fault but one of the base chain, even a signer's, excuses a winner that declines. | **Left, and still weaker than it should be.** Only a recent fault that can touch a producer should count. Every simulated scene that waits for a winner goes by that rule, and there was no time to show a narrower one steady in all of them. |

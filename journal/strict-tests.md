@@ -85,3 +85,8 @@ The pool's tests, the Go client's on paper and `test/once` now have a least fee 
 
 Two planted bugs outlived their tests, since one needed a balance of 0 and one an equal balance. Those tests were mended.
 Most of `test/wallets`, and the tests of the replicas, the commands and TypeScript, still have free networks unless they name prices.
+
+## A second reading
+
+A model that wrote none of the replaced tests has judged them. It found four weaker, and the rest as strict. [Three are among the drills](strict-drills.md#a-second-reading): two were mended, and one was left.
+The fourth was the outside check's excuse for a refusal for funds. It counted transfers that had been refused inside a batch, since the batch was answered with 200. It now skips them. No seed has been played since that change.

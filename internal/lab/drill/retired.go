@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
@@ -25,6 +26,9 @@ func init() {
 		Script: retiredKeys, RealTime: true,
 	})
 }
+
+// surelyYoung is an age at which no client refuses a balance for being old.
+const surelyYoung = 25 * time.Second
 
 // A swindle is a forged receipt, and the gateway that shows it.
 type swindle struct {
@@ -64,10 +68,14 @@ func retiredKeys(r *Run) {
 		}
 		for _, height := range heights {
 			s := r.swindle(history, height, before)
-			fooled := r.believed(r.clientOf(s.gateway, nil), s, client.Final)
-			r.Prove(slices.Contains(fooled, aReceipt) && slices.Contains(fooled, anIncomingPayment), "of the forgery of block %d, a new client believed only %v", height, fooled)
 			believed := r.believed(r.clientOf(s.gateway, informed), s, client.Final)
 			r.Require(len(believed) == 0, "a client that saw the keys retire believed %v, forged in block %d", believed, height)
+			// The new client reads last, so a balance that it believes was not too old for the other.
+			fooled := r.believed(r.clientOf(s.gateway, nil), s, client.Final)
+			age := time.Since(time.UnixMilli(int64(s.Header.TimeMillis))).Round(time.Millisecond)
+			r.Say("of block %d, forged %s ago, a new client believed %v", height, age, fooled)
+			r.Prove(age >= surelyYoung || slices.Contains(fooled, aBalance), "the anchored balance of block %d fools nobody, though it is only %s old", height, age)
+			r.Prove(slices.Contains(fooled, aReceipt) && slices.Contains(fooled, anIncomingPayment), "of the forgery of block %d, a new client believed only %v", height, fooled)
 			r.requireVerdict(s.Receipt, "proven", "retired keys")
 			r.requireVerdict(s.Receipt, map[bool]string{true: "invalid", false: "retired"}[height > switched], "", "--signers", list)
 		}

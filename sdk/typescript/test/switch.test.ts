@@ -23,11 +23,11 @@ import { stranding, through, withholding } from "./front.js";
 const devnet = await startDevnet(...BELOW_REFS, "--producers", "1", "--min-fee", "2");
 after(() => devnet.stop());
 // A repeated payment that may be final is left pending if its base headers outlast the patience, as they can a second on a busy machine.
-const connect = () => {
+const repeating = () => {
   const { gateways, genesis, base } = devnet;
   return new Client({ gateways, genesis, base: baseNode(base), patienceMs: 10_000 });
 };
-const [honest, patient] = [connect(), { timeoutMs: PATIENCE_MS }];
+const [honest, patient] = [devnet.connect(), { timeoutMs: PATIENCE_MS }];
 const fate = ({ status, reason }: Pick<Outcome, "status" | "reason">) =>
   reached(status) ? "paid" : status === "rejected" ? reason : status;
 
@@ -38,7 +38,7 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
   async "a half-paid payout just runs again, though its old transfers are released afterwards"(me, to) {
     const [store, kept] = [new CheckpointStore(), new Map<string, Transfer>()];
     const rows = Array.from({ length: 30 }, (_, i) => ({ ref: `row ${i}`, to, amount: 1n }));
-    const early = await connect().wallet(me, store).sendAll(rows.slice(0, 10), patient);
+    const early = await devnet.connect().wallet(me, store).sendAll(rows.slice(0, 10), patient);
     const { client, signal } = stranding(devnet, kept);
     await client.wallet(me, store).sendAll(rows.slice(0, 20), { signal });
     return async () => {
@@ -48,7 +48,7 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
         stored.filter(({ nonce }) => nonce > 10 && nonce <= 13),
         patient,
       );
-      const outcomes = await connect().wallet(me, store).sendAll(rows, patient);
+      const outcomes = await repeating().wallet(me, store).sendAll(rows, patient);
       assert.deepEqual(new Set(outcomes.map((o) => (fate(o) === "paid" ? "paid" : o.reason))), new Set(["paid"]));
       assert.deepEqual(
         outcomes.slice(0, 12).map(({ id }) => id),
@@ -58,11 +58,15 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
       assert.equal(await balanceOf(to), 30n);
       assert.equal((await store.since(0)).length, stored.length, "the old store is only read");
       const ended = (await store.find("row 19"))!;
-      assert.equal(fate(await honest.check(ended, patient)), "pending", "its ref has been paid by another transfer");
+      assert.equal(
+        fate(await repeating().check(ended, patient)),
+        "pending",
+        "its ref has been paid by another transfer",
+      );
       const older = new LastingStore();
       await older.save([{ ref: "row 0", transfer: stored[0]! }]);
-      assert.equal(fate(await connect().wallet(me, older).cancel(ended, patient)), "pending");
-      assert.equal((await connect().wallet(me, store).cancel(ended, patient)).id, outcomes[19]!.id);
+      assert.equal(fate(await repeating().wallet(me, older).cancel(ended, patient)), "pending");
+      assert.equal((await repeating().wallet(me, store).cancel(ended, patient)).id, outcomes[19]!.id);
     };
   },
 
@@ -74,7 +78,7 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
     return async () => {
       const [old] = kept.values();
       const paid = await paying;
-      assert.equal((await connect().wallet(me, store).cancel(old!, patient)).id, paid.id);
+      assert.equal((await repeating().wallet(me, store).cancel(old!, patient)).id, paid.id);
       assert.equal(fate(paid), "paid");
     };
   },
@@ -102,10 +106,10 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
   },
 
   async "a wallet that remembers the old rules pays no ref that another machine has paid since"(me, to) {
-    const [wallet, rent] = [connect().wallet(me, new LastingStore()), { ref: "rent", to, amount: 5n }];
+    const [wallet, rent] = [repeating().wallet(me, new LastingStore()), { ref: "rent", to, amount: 5n }];
     await wallet.prepare(patient);
     return async () => {
-      const first = await connect().wallet(me).send(rent, patient);
+      const first = await devnet.connect().wallet(me).send(rent, patient);
       assert.equal((await wallet.send(rent, patient)).id, first.id);
       assert.equal(await balanceOf(to), 5n);
     };
@@ -118,10 +122,10 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
       to,
       amount: 5n,
     }));
-    const first = await connect().wallet(me, store).send(paid!, patient);
+    const first = await devnet.connect().wallet(me, store).send(paid!, patient);
     const { client, signal } = stranding(devnet);
     const { transfer } = await client.wallet(me, store).send(cancelled!, { signal });
-    assert.equal(fate(await connect().wallet(me, store).cancel(transfer, patient)), "nonce_used");
+    assert.equal(fate(await devnet.connect().wallet(me, store).cancel(transfer, patient)), "nonce_used");
     const cutOff = stranding(devnet);
     const short = await cutOff.client
       .wallet(me, store)
@@ -129,12 +133,13 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
     assert.deepEqual([short.transfer.deadlineMs, short.transfer.validUntil > 0], [0, true]);
     while ((await honest.status(patient)).height <= short.transfer.validUntil);
     return async () => {
-      await assert.rejects(connect().wallet(me).send(paid!, patient), StoreBehindError);
-      const wallet = connect().wallet(me, store);
+      await assert.rejects(devnet.connect().wallet(me).send(paid!, patient), StoreBehindError);
+      const wallet = devnet.connect().wallet(me, store);
       assert.equal(fate(await wallet.send(cancelled!, patient)), "nonce_used");
       assert.deepEqual([await wallet.publish(patient), await wallet.publish(patient)], [2, 0]);
-      await latest(honest, me.address);
-      const outcomes = await honest.wallet(me).sendAll([paid!, cancelled!, expired!, fresh!], patient);
+      const repeater = repeating();
+      await latest(repeater, me.address);
+      const outcomes = await repeater.wallet(me).sendAll([paid!, cancelled!, expired!, fresh!], patient);
       assert.deepEqual([outcomes.map(fate), outcomes[0]!.id], [["paid", "nonce_used", "expired", "paid"], first.id]);
       // The close names the old payment, and only that payment shows its terms.
       const denying = through(devnet, ({ url }) =>
@@ -152,7 +157,7 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
         claim: { ref: namedRef(me.address, "paid"), since: 0 },
       });
       assert.deepEqual(
-        [fate(await denying.check(unsent, patient)), fate(await honest.check(unsent, patient))],
+        [fate(await denying.check(unsent, patient)), fate(await repeater.check(unsent, patient))],
         ["pending", "ref_reused"],
       );
       assert.equal(await balanceOf(to), 10n);
@@ -161,14 +166,14 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
 
   async "a store that lacks old transfers stops until it is reconciled, which sends nothing"(me, to) {
     const rent = { ref: "rent", to, amount: 5n };
-    const first = await connect().wallet(me, new LastingStore()).send(rent, patient);
+    const first = await devnet.connect().wallet(me, new LastingStore()).send(rent, patient);
     return async () => {
-      const wallet = connect().wallet(me, new LastingStore());
+      const wallet = repeating().wallet(me, new LastingStore());
       const behind = await wallet.send(rent, patient).catch((error) => error);
       assert.deepEqual([behind.name, behind.first, behind.end], ["StoreBehindError", 0, 1]);
       const { missing, unread } = await wallet.missing(behind, patient);
       assert.deepEqual([missing.map(({ id }) => id), unread], [[first.id], 0]);
-      const laptop = connect().wallet(me, new LastingStore());
+      const laptop = devnet.connect().wallet(me, new LastingStore());
       await laptop.reconcile(behind, [], patient);
       await wallet.reconcile(behind, [{ ref: "rent", transfer: missing[0]!.transfer }], patient);
       await wallet.checkStore(patient);
@@ -181,14 +186,14 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
 
   async "an accept vouches for nothing that only the store knows"(me, to) {
     const [store, rent] = [new CheckpointStore(), { ref: "rent", to, amount: 5n }];
-    await connect().wallet(me, store).send(rent, patient);
-    const coffee = await connect().wallet(me).send({ to, amount: 1n }, patient);
+    await devnet.connect().wallet(me, store).send(rent, patient);
+    const coffee = await devnet.connect().wallet(me).send({ to, amount: 1n }, patient);
     return async () => {
       const book = new MemoryBook();
-      const office = connect().wallet(me, Object.assign(store, { book }));
+      const office = devnet.connect().wallet(me, Object.assign(store, { book }));
       await office.reconcile(await office.checkStore(patient).catch((error) => error), [], patient);
       await office.checkStore(patient);
-      const storeless = () => connect().wallet(me, Object.assign(new LastingStore(), { book }));
+      const storeless = () => repeating().wallet(me, Object.assign(new LastingStore(), { book }));
       await assert.rejects(storeless().send(rent, patient), StoreBehindError);
       await assert.rejects(office.publish(patient), new RegExp(coffee.id));
       await office.publish({ ...patient, hadNoRef: [coffee.id] });
@@ -200,31 +205,31 @@ const scenes: Record<string, (me: PrivateKey, to: string) => Promise<() => Promi
     const [first, second, rent] = [new CheckpointStore(), new CheckpointStore(), { ref: "rent", to, amount: 5n }];
     const { client, signal } = stranding(devnet);
     await client.wallet(me, first).send(rent, { signal });
-    const { id } = await connect().wallet(me, second).send(rent, patient);
+    const { id } = await devnet.connect().wallet(me, second).send(rent, patient);
     return async () => {
-      const wallet = connect().wallet(me, first);
+      const wallet = devnet.connect().wallet(me, first);
       await wallet.reconcile(await wallet.checkStore(patient).catch((error) => error), [], patient);
       await assert.rejects(wallet.publish(patient), /without naming the refs/);
-      await assert.rejects(connect().wallet(me).send(rent, patient), StoreBehindError, "no close rejects it");
+      await assert.rejects(devnet.connect().wallet(me).send(rent, patient), StoreBehindError, "no close rejects it");
       await wallet.closeRefs("cancelled", ["rent"], patient); // as the last release would have done
-      assert.equal((await connect().wallet(me, second).send(rent, patient)).id, id);
+      assert.equal((await repeating().wallet(me, second).send(rent, patient)).id, id);
     };
   },
 
   async "a store that accepted old transfers before the switch lifts no other's stop unless it named them"(me, to) {
     const rent = { ref: "rent", to, amount: 5n };
-    const { id, transfer } = await connect().wallet(me, new LastingStore()).send(rent, patient);
+    const { id, transfer } = await devnet.connect().wallet(me, new LastingStore()).send(rent, patient);
     const [unnamed, named] = [new CheckpointStore(), new CheckpointStore()];
     for (const store of [unnamed, named]) {
-      const wallet = connect().wallet(me, store);
+      const wallet = devnet.connect().wallet(me, store);
       const behind = await wallet.checkStore(patient).catch((error) => error);
       await wallet.reconcile(behind, store === named ? [{ ref: "rent", transfer }] : [], patient);
     }
     return async () => {
-      await assert.rejects(connect().wallet(me, unnamed).publish(patient), /without naming the refs/);
-      await assert.rejects(connect().wallet(me).send(rent, patient), StoreBehindError);
-      assert.equal(await connect().wallet(me, named).publish(patient), 1);
-      assert.deepEqual([(await connect().wallet(me).send(rent, patient)).id, await balanceOf(to)], [id, 5n]);
+      await assert.rejects(devnet.connect().wallet(me, unnamed).publish(patient), /without naming the refs/);
+      await assert.rejects(devnet.connect().wallet(me).send(rent, patient), StoreBehindError);
+      assert.equal(await devnet.connect().wallet(me, named).publish(patient), 1);
+      assert.deepEqual([(await repeating().wallet(me).send(rent, patient)).id, await balanceOf(to)], [id, 5n]);
     };
   },
 
