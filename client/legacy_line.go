@@ -34,13 +34,13 @@ func (s *spot) leave() {
 }
 
 // awaitTurn has a call that was held up let the earlier ones sign first. One of those may be stuck for a reason of its own,
-// so it waits only for one Patience, and for the half of one that the other may pause before it asks again.
+// so it waits only a little over one Patience: the other may be pausing before it asks again.
 func (s *spot) awaitTurn(ctx context.Context) {
 	patience := s.wallet.client.config.Patience
 	if time.Since(s.joinedAt) <= patience {
 		return
 	}
-	patience += patience / 2
+	patience += patience / 5
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for before := s.before(); before != nil && ctx.Err() == nil; before = s.before() {

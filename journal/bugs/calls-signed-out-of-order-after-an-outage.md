@@ -7,7 +7,7 @@ They then took their nonces in whatever order their goroutines ran. The batch or
 The batch ordered at 17.5 s was in block 10, at 76.6 s, but returned at 83.9 s. Postings of about one age share a request, and a gateway answers when all of a request is decided, so we take it to have waited for its neighbour. Three other misplaced batches each had such a neighbour.
 
 **Fix.** A call that has been held up for longer than `Patience` lets the earlier calls sign first, in Go and in TypeScript. It waits one `Patience` at most for them, since one may be stuck on a receiver.
-That was later made one and a half, because the earlier call may pause for half of one before it asks again: the test had failed about one time in a hundred.
+That was later made a fifth longer, because the earlier call may pause for half of one before it asks again: the test had failed about one time in a hundred. A whole half more held a sound payment up for 16 s behind stuck ones, where another test allows 15. So the figure lies between the two tests' demands, and an earlier call that gets its answer over 2.8 s late may still sign later.
 Under rule version 4 payments have no order, and postings are already sent oldest first.
 
 **Not chosen.** Having every call sign in order would let one slow read of a receiver delay all other calls, in calm too.

@@ -10,14 +10,13 @@ export class Line {
 
   /**
    * Runs a call's signing. If the call has been held up, its `awaitTurn` lets the earlier ones sign first. One of those may be
-   * stuck for a reason of its own, so that waits only for one patience, and for the half of one that the other may pause before
-   * it asks again.
+   * stuck for a reason of its own, so that waits only a little over one patience: the other may be pausing before it asks again.
    */
   join<T>(patienceMs: number, signal: AbortSignal, sign: (awaitTurn: () => Promise<void>) => Promise<T>): Promise<T> {
     const [earlier, joinedAt] = [this.#emptied, performance.now()];
     const signing = sign(async () => {
       if (performance.now() - joinedAt > patienceMs)
-        await within({ signal, timeoutMs: Math.ceil(1.5 * patienceMs) }, (s) => unlessAborted(earlier, s));
+        await within({ signal, timeoutMs: Math.ceil(1.2 * patienceMs) }, (s) => unlessAborted(earlier, s));
     });
     this.#emptied = Promise.allSettled([earlier, signing]).then(() => {});
     return signing;
