@@ -757,6 +757,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A snapshot made the ledger forget refs](a-snapshot-made-the-ledger-forget-refs.md)
 - [A spare Bitcoin node on another chain took over for good](a-spare-on-another-chain-took-over.md)
 - [A block that straggled in during a stall took its gateway out of service](a-straggling-block-sent-wallets-on.md)
+- [A first timeout hid an untrusted certificate](a-timeout-hid-a-certificate.md)
 - [An anchor outran the buckets, and the alarm called it forged](an-anchor-outran-the-buckets.md)
 - [The audit counted an anchor that skipped a switch of settings](audit-counted-a-skipping-anchor.md)
 - [A wallet whose book was far behind read it from the start in every call](book-read-from-its-start.md)
