@@ -39,10 +39,8 @@ func (w *Wallet) checkFreeFunds(cost uint64, claims []Payment, account Account) 
 // holdsFunds is false for an open order that the account no longer covers, as when another wallet has spent its funds, and for one
 // that no call will sign again, if its transfer has lapsed.
 func (o *order) holdsFunds(view once.View, spare uint64) bool {
-	if o.isRepeated && o.Evidence(view).Ends == "" {
-		return o.cost <= spare
-	}
-	return o.cost <= spare && (o.calls > 0 || !o.HasLapsed(view))
+	willBeRepeated := o.isRepeated && o.Evidence(view).Ends == ""
+	return o.cost <= spare && (o.calls > 0 || !o.HasLapsed(view) || willBeRepeated)
 }
 
 // heldFor returns the most that a claim can cost: with a new pocket, or the amount that opens its receiver. It is 0 if the account
