@@ -43,7 +43,7 @@ On a6a32654, the record's seed 9101 broke no check in 96 faults, and 81,464 fres
 | The syncs of votes, in 55 power cuts | 3503a6ba | judge | | | | | | |
 | `cancel`'s scope, refunds and webhooks | 1edcd83f | scopes | | | | | 3 | 3 |
 
-The third tester of `cancel` found three more losses, so its design changed: one last check now gives its exit status. The fourth found two in that check's scope. The new seeded test of several machines found three more bugs in the wallets. The fixes of forfeits-1, of wardens-1 to -4 and of scopes have had no new tester, and nor have those to PostgreSQL below rule version 4.
+The third tester of `cancel` found three more losses, so its design changed: one last check now gives its exit status. The fourth found two in that check's scope. The new seeded test of several machines found three more bugs in the wallets. The three of scopes are open. The fixes of forfeits-1 and of wardens-1 to -4 have had no new tester, and nor have those to PostgreSQL below rule version 4.
 
 The clients' record ran eight times on 91aa2364, on busy cores. Nothing confirmed was lost, nothing forked, no ref was paid twice, and no balance was false.
 
