@@ -181,6 +181,7 @@ and [the audit shares no rules or storage with the nodes](audit.md).
 - [Trying to break the new hand-offs](breaking-the-hand-offs.md)
 - [Buckets are witnesses in a cold start](buckets-as-witnesses.md)
 - [One signature for many payments](bulk-transfers.md)
+- [Why `cancel --all` still refuses needlessly in two cases](cancel-by-a-former-spender.md)
 - [What a quick block costs a signer](cheap-blocks.md)
 - [Checking the window of heights](checking-the-window.md)
 - [Claims and bars in the replicas' queue](claims-and-bars-in-the-queue.md)
