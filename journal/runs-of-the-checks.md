@@ -38,3 +38,4 @@ Runs 0 to 3 shared the machine with other work that had a higher priority, and g
 | 29 | 4e152ab1 | 2,605 s, beside other work at a load of up to 1,290, with one shell's share of the cores | Two planted bugs of `tenure` survived, and a test that is expected to fail skipped itself | Eleven: `promises few`; the drills `money`, `abuse`, `hostile-anchors`, `lost-gateways` and `long-range`, which then passed on less busy cores and were not traced; eight replicas; the planted bugs' tests of the front and of the replicas; a test of power cuts, which was wrong; and `BenchmarkStages` |
 | 30 | 7c815a1f | Stopped after 3 min, for a newer commit | None in what had ended | None |
 | 31 | f45a5a0a | 1,059 s | One test of catching up, in three lanes: a new fixture had taken its member's key | None |
+| 32 | 0815fdc3, with a cold cache | 1,209 s, for two minutes beside 16 more drills | None | Two, both open: [`slow-signers`](bugs/an-election-beside-a-slow-signer.md), and `TestAnOrderBelowTheReserve…/TypeScriptByLease` under the race detector, which decided nothing for 180 s. Its Go twin had failed so in run 29. |

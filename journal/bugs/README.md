@@ -759,6 +759,7 @@ These were found in that release, or in the fixes that followed it. Some have th
 - [A block that straggled in during a stall took its gateway out of service](a-straggling-block-sent-wallets-on.md)
 - [A first timeout hid an untrusted certificate](a-timeout-hid-a-certificate.md)
 - [An anchor outran the buckets, and the alarm called it forged](an-anchor-outran-the-buckets.md)
+- [Beside a slow signer, an election can cost a hand-off](an-election-beside-a-slow-signer.md)
 - [The audit counted an anchor that skipped a switch of settings](audit-counted-a-skipping-anchor.md)
 - [A wallet whose book was far behind read it from the start in every call](book-read-from-its-start.md)
 - [Buckets that passed for whole](breaking-buckets.md)
